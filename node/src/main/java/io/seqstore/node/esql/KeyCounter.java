@@ -58,6 +58,7 @@ final class KeyCounter implements SegmentShortcut {
                 _ -> MatchAllDocsQuery.INSTANCE,
                 shard,
                 0,
+                0,
                 context.getDocumentLoader());
     }
 

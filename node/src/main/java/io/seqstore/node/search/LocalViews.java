@@ -77,7 +77,12 @@ record LocalViews(
                 () -> indexing.findSeqNos(copy.withHistory(history), ids, openView.getMaxSeqNo()),
                 () -> remoteSources.findSeqNos(copy, ids, openView.getMaxSeqNo())));
         return new ShardView(
-                openView, index, supplyIndexNames(index), history, new ShardView.Local(copy, remoteSources));
+                openView,
+                index,
+                copy.shardId().shardNumber(),
+                supplyIndexNames(index),
+                history,
+                new ShardView.Local(copy, remoteSources));
     }
 
     /** May wait for the store. */
@@ -88,6 +93,7 @@ record LocalViews(
             return new ShardView(
                     shard.getIndex().acquireView(),
                     index,
+                    shardId.shardNumber(),
                     supplyIndexNames(index),
                     shard.getHistory(),
                     new ShardView.Archived(shard));

@@ -176,6 +176,9 @@ final class QueryHandler {
             this.phase = new QueryPhase(source, request.state(), task);
             if (!FeatureLevels.hasLevel(metadata.get(), Release.FEATURE_LEVEL_0_4_0)) {
                 phase.assumePreviousRelease();
+                if (FeatureLevels.getFinalizableLevel(metadata.get()) < Release.FEATURE_LEVEL_0_4_0) {
+                    phase.usePreviousReleaseValues();
+                }
             }
         }
 
@@ -191,7 +194,13 @@ final class QueryHandler {
 
         private CompletableFuture<?> searchShard(int shardIndex, ShardView shard, SliceExecutor executor) {
             return phase.searchShard(
-                    shardIndex, shard.view(), shard.index(), shard.indexNames(), shard::loadDocuments, executor);
+                    shardIndex,
+                    shard.view(),
+                    shard.index(),
+                    shard.shardNumber(),
+                    shard.indexNames(),
+                    shard::loadDocuments,
+                    executor);
         }
 
         private CompletableFuture<?> searchArchive(int shardIndex, ShardView shard, SliceExecutor executor) {

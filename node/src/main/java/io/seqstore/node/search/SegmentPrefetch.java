@@ -58,7 +58,13 @@ final class SegmentPrefetch implements AutoCloseable {
         // One segment needs no second slice, so the phase has ended when the call returns.
         try (SearchView view = archive.getIndex().acquireSegmentView(segmentIndex)) {
             var _ = phase.searchShard(
-                    shardIndex, view, shard.index(), shard.indexNames(), shard::loadDocuments, executor);
+                    shardIndex,
+                    view,
+                    shard.index(),
+                    shard.shardNumber(),
+                    shard.indexNames(),
+                    shard::loadDocuments,
+                    executor);
         } catch (IOException | RuntimeException _) {
             // The search meets the same failure, and reports it.
         } finally {

@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * their files if the copy moves.
  */
 record ShardView(
-        SearchView view, IndexMetadata index, Supplier<List<String>> indexNames, RetainedHistory history, Origin origin)
+        SearchView view,
+        IndexMetadata index,
+        int shardNumber,
+        Supplier<List<String>> indexNames,
+        RetainedHistory history,
+        Origin origin)
         implements AutoCloseable {
     private static final int MAX_LOADED_BYTES = 256 << 10;
 

@@ -13,6 +13,7 @@ public final class AggregationContext {
 
     final QueryDefinition query;
     final int shardIndex;
+    final int shardNumber;
     final Function<long[], List<StoredDocument>> documentLoader;
     private final QueryContext shard;
 
@@ -23,8 +24,10 @@ public final class AggregationContext {
             QueryContext shard,
             QueryDefinition query,
             int shardIndex,
+            int shardNumber,
             Function<long[], List<StoredDocument>> documentLoader) {
         this.shardIndex = shardIndex;
+        this.shardNumber = shardNumber;
         this.documentLoader = documentLoader;
         this.shard = shard;
         this.query = query;

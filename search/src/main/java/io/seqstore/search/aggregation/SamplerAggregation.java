@@ -8,6 +8,8 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.json.JsonFields;
 import io.seqstore.search.task.SearchTask;
 import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueSource;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
@@ -57,10 +59,33 @@ record SamplerAggregation(int shardSize, double probability, long seed, Aggregat
         if (shardSize > 0) {
             return new TopScoreAggregator(context, topLevel);
         }
-        long salt = BitMixer.mix64(BitMixer.mix64(seed) + context.shardIndex);
+        // The sample depends on no other shard, and on nothing that differs between copies.
+        long indexSalt = BitMixer.mix64(
+                BitMixer.mix64(seed) + context.getShard().getIndex().indexId());
+        long salt = BitMixer.mix64(indexSalt + context.shardNumber);
         long threshold = (long) (probability * (1L << 62));
-        return createSampleAggregator(
-                context, topLevel, (_, document) -> BitMixer.mix64(salt + document) >>> 2 < threshold);
+        ValueColumn seqNos = new ValueColumn(ValueSource.ofSeqNos(context.getShard()));
+        return new BucketAggregator(children, context, topLevel) {
+            @Override
+            void openSegment(LeafReaderContext segment) throws IOException {
+                seqNos.openSegment(segment);
+            }
+
+            @Override
+            void assignKeys(DocumentBatch batch) throws IOException {
+                int valueCount = seqNos.readValues(batch);
+                for (int index = 0; index < valueCount; index++) {
+                    if (BitMixer.mix64(salt + seqNos.values[index]) >>> 2 < threshold) {
+                        addDocument(batch, seqNos.positions[index], 0);
+                    }
+                }
+            }
+
+            @Override
+            public AggregationResult buildResult(int parentBucket) throws IOException {
+                return new Result(buildBucket(parentBucket, 0));
+            }
+        };
     }
 
     private Aggregator createSampleAggregator(AggregationContext context, boolean topLevel, Selection selection)

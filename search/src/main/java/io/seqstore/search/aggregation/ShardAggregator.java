@@ -24,10 +24,11 @@ public final class ShardAggregator {
             QueryDefinition query,
             QueryContext shard,
             int shardIndex,
+            int shardNumber,
             Function<long[], List<StoredDocument>> documentLoader)
             throws IOException {
         this.shard = shard;
-        context = new AggregationContext(shard, query, shardIndex, documentLoader);
+        context = new AggregationContext(shard, query, shardIndex, shardNumber, documentLoader);
         group = new AggregatorGroup(aggregations, context, true);
     }
 

@@ -18,6 +18,7 @@ import io.seqstore.search.query.sort.Hit;
 import io.seqstore.search.query.sort.HitCounter;
 import io.seqstore.search.query.sort.TopHits;
 import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.PreviousReleaseValues;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class QueryPhase {
     private final QueryResult nodeResult;
     private final AtomicLong nodeHitCount = new AtomicLong();
     private boolean hasPreviousRelease;
+    private boolean usesPreviousReleaseValues;
     private boolean discardsResults;
     private @Nullable StoreException mergeFailure;
 
@@ -59,6 +61,11 @@ public final class QueryPhase {
         hasPreviousRelease = true;
     }
 
+    /** Call before the first shard; see {@link PreviousReleaseValues}. */
+    public void usePreviousReleaseValues() {
+        usesPreviousReleaseValues = true;
+    }
+
     /**
      * Runs the first slice of a shard on the calling thread, and any further ones on {@code executor}. The view must stay open
      * until the result completes. If that fails, the shard has contributed nothing, or {@link #getResult} throws too.
@@ -67,11 +74,13 @@ public final class QueryPhase {
             int shardIndex,
             SearchView view,
             IndexMetadata index,
+            int shardNumber,
             Supplier<List<String>> indexNames,
             Function<long[], List<StoredDocument>> documentLoader,
             SliceExecutor executor) {
         ShardSlices slices = new ShardSlices(
                 shardIndex,
+                shardNumber,
                 () -> new QueryContext(view, index, indexNames, source.nowMillis(), task),
                 documentLoader,
                 executor);
@@ -82,6 +91,7 @@ public final class QueryPhase {
     /** The slices of one shard. Each builds its own query and collectors, and takes segments from one queue until that is empty. */
     private final class ShardSlices {
         private final int shardIndex;
+        private final int shardNumber;
         private final Supplier<QueryContext> contextFactory;
         private final Function<long[], List<StoredDocument>> documentLoader;
         private final SliceExecutor executor;
@@ -96,10 +106,12 @@ public final class QueryPhase {
 
         ShardSlices(
                 int shardIndex,
+                int shardNumber,
                 Supplier<QueryContext> contextFactory,
                 Function<long[], List<StoredDocument>> documentLoader,
                 SliceExecutor executor) {
             this.shardIndex = shardIndex;
+            this.shardNumber = shardNumber;
             this.contextFactory = contextFactory;
             this.documentLoader = documentLoader;
             this.executor = executor;
@@ -161,13 +173,16 @@ public final class QueryPhase {
             if (hasPreviousRelease) {
                 context.assumePreviousRelease();
             }
+            if (usesPreviousReleaseValues) {
+                context.setPreviousReleaseValues(new PreviousReleaseValues(context.getView(), documentLoader));
+            }
             if (source.size() > 0) {
                 context.recordPresentKeys(source.fetchOptions().listFieldPatterns());
             }
             QueryDefinition query =
                     source.query() instanceof TailQuery tail ? tail.restrictToShard(shardIndex) : source.query();
             ShardAggregator aggregator =
-                    new ShardAggregator(source.aggregations(), query, context, shardIndex, documentLoader);
+                    new ShardAggregator(source.aggregations(), query, context, shardIndex, shardNumber, documentLoader);
             HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);
             TopHits topHits = source.size() == 0
                     ? null

@@ -13,6 +13,7 @@ import io.seqstore.search.query.parse.QueryParser;
 import io.seqstore.search.task.SearchTask;
 import io.seqstore.search.value.DocumentBatch;
 import io.seqstore.search.value.FieldTypes;
+import io.seqstore.search.value.PreviousReleaseValues;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -55,6 +56,7 @@ public final class QueryContext implements AutoCloseable {
     private FieldTypes nodeTypes = fieldTypes;
     private int clauseCount;
     private boolean hasPreviousRelease;
+    private @Nullable PreviousReleaseValues previousReleaseValues;
 
     /** Whether creating a scorer enumerates terms, which can cost far more than using it. */
     public boolean expandsTerms;
@@ -177,6 +179,15 @@ public final class QueryContext implements AutoCloseable {
     /** Call before resolving any field, if a node of release 0.3.0 can search other shards of the index. */
     public void assumePreviousRelease() {
         hasPreviousRelease = true;
+    }
+
+    /** Call before resolving any field, if a node of release 0.3.0 is registered. */
+    public void setPreviousReleaseValues(PreviousReleaseValues values) {
+        previousReleaseValues = values;
+    }
+
+    public @Nullable PreviousReleaseValues findPreviousReleaseValues() {
+        return previousReleaseValues;
     }
 
     public boolean hasPreviousRelease() {

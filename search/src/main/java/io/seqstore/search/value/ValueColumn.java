@@ -38,6 +38,9 @@ public final class ValueColumn {
     /** One column per variant, if their values must be converted or merged. */
     private final ValueColumn[] variantColumns;
 
+    /** As a column of {@link #variantColumns}: what its parent applies to its values first. */
+    private final PreviousReleaseValues.@Nullable Conversion conversion;
+
     /** As a column of {@link #variantColumns}: the values that were read for the batch, and those already merged. */
     private int readCount;
 
@@ -55,17 +58,24 @@ public final class ValueColumn {
 
     public ValueColumn(ValueSource source) {
         this.source = source;
+        conversion = null;
         boolean needsMerge = source.variants.size() > 1
                 || source.variants.stream()
                         .anyMatch(field ->
-                                needsConversion(FieldFormat.ofField(field).type()));
+                                needsConversion(FieldFormat.ofField(field).type())
+                                        || ValueSource.findConversion(source.context, field) != null);
         this.variantColumns = needsMerge
                 ? source.variants.stream()
-                        .map(source::selectVariant)
-                        .map(ValueColumn::new)
+                        .map(variant -> new ValueColumn(source, variant))
                         .toArray(ValueColumn[]::new)
                 : new ValueColumn[0];
         source.context.reserveBytes(12L * DocumentBatch.CAPACITY * variantColumns.length);
+    }
+
+    private ValueColumn(ValueSource parent, SearchField variant) {
+        source = parent.selectVariant(variant);
+        conversion = ValueSource.findConversion(parent.context, variant);
+        variantColumns = new ValueColumn[0];
     }
 
     /** Returns a column whose {@link #getNumber} and {@link #isRepeatedValue} are exact for a field with several numeric types. */
@@ -229,6 +239,10 @@ public final class ValueColumn {
             while (column.mergedCount < column.readCount && column.positions[column.mergedCount] == position) {
                 ValueType storedType = column.source.getType();
                 long value = column.values[column.mergedCount++];
+                if (column.conversion != null) {
+                    storedType = column.conversion.type();
+                    value = column.conversion.converter().applyAsLong(value);
+                }
                 ensureCapacity(index + 1);
                 values[index++] = needsConversion(storedType) ? convertValue(storedType, value) : value;
                 if (exactValues != null) {

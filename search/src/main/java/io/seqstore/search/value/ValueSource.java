@@ -66,7 +66,10 @@ public final class ValueSource {
         List<SearchField> variants = isNumber(first)
                 ? allVariants.stream().filter(ValueSource::isNumber).toList()
                 : List.of(first);
-        FieldFormat format = variants.size() > 1 ? FieldFormat.ofType(ValueType.DOUBLE) : FieldFormat.ofField(first);
+        PreviousReleaseValues.Conversion conversion = findConversion(context, first);
+        FieldFormat format = variants.size() > 1
+                ? FieldFormat.ofType(ValueType.DOUBLE)
+                : conversion != null ? FieldFormat.ofType(conversion.type()) : FieldFormat.ofField(first);
         if (variants.stream().allMatch(variant -> variant.getKind().isInteger())) {
             // Bucket keys then show as integers.
             variants.forEach(variant -> types.recordFormat(name, FieldFormat.ofField(variant)));
@@ -80,6 +83,11 @@ public final class ValueSource {
             types.recordUnreadableDates(first.getName());
         }
         return new ValueSource(context, variants, format, null, () -> {});
+    }
+
+    static PreviousReleaseValues.@Nullable Conversion findConversion(QueryContext context, SearchField variant) {
+        PreviousReleaseValues values = context.findPreviousReleaseValues();
+        return values == null ? null : values.findConversion(variant);
     }
 
     private static ValueSource ofUnmappedField(QueryContext context, String name, ValueType unmappedType) {
@@ -117,6 +125,15 @@ public final class ValueSource {
                 context,
                 List.of(new SearchField(MappedFields.IGNORED)),
                 FieldFormat.ofType(ValueType.STRING),
+                null,
+                () -> {});
+    }
+
+    public static ValueSource ofSeqNos(QueryContext context) {
+        return new ValueSource(
+                context,
+                List.of(new SearchField(MappedFields.SEQ_NO)),
+                FieldFormat.ofType(ValueType.LONG),
                 null,
                 () -> {});
     }

@@ -27,7 +27,7 @@ public final class TestSlices implements SliceExecutor {
             IndexMetadata index,
             Function<long[], List<StoredDocument>> documentLoader) {
         try {
-            phase.searchShard(shardIndex, view, index, () -> List.of(index.name()), documentLoader, this)
+            phase.searchShard(shardIndex, view, index, shardIndex, () -> List.of(index.name()), documentLoader, this)
                     .join();
         } catch (CompletionException e) {
             throw StoreException.from(e);

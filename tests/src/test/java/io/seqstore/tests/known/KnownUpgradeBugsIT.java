@@ -66,9 +66,7 @@ class KnownUpgradeBugsIT {
             Polling.retryUntilSuccess(
                     "both indices are searchable", () -> upgraded.countDocuments("sharded,replicated"));
             assertThat(cluster.findPrimaryNode("sharded", 0)).isNotEqualTo(cluster.findPrimaryNode("sharded", 1));
-            expectFailure("upgrade-2", checkOrder::run);
-            expectFailure("upgrade-3", checkCardinality::run);
-            expectFailure("suspects-12", checkPaging::run);
+            List.of(checkOrder, checkCardinality, checkPaging).forEach(Runnable::run);
         }
     }
 

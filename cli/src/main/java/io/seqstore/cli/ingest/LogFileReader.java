@@ -189,7 +189,7 @@ final class LogFileReader {
             progress.printNotice(
                     location,
                     "@timestamp [" + parser.getText()
-                            + "] has no known format, so time ranges match it only if the index"
+                            + "] has no known format, so time ranges match it reliably only if the index"
                             + " maps it as a date with that format");
         }
         foundTimestamp = true;

@@ -76,6 +76,9 @@ public final class IndexSettings {
             WRITE_RATE_LIMIT,
             HIDDEN);
 
+    /** An index that is created from feature level 4 on has this key. Earlier releases store it, and index no unreadable timestamp. */
+    public static final String ESTIMATES_TIMESTAMPS_KEY = "index.mapping.estimates_timestamps";
+
     /** The lifecycle of a data stream, which its write index carries. No client can set these keys. */
     public static final String DATA_STREAM_ENABLED_KEY = "index.lifecycle.data_stream.enabled";
 

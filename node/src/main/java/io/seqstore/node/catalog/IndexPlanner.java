@@ -2,9 +2,11 @@ package io.seqstore.node.catalog;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
@@ -428,6 +430,10 @@ public final class IndexPlanner {
                 name,
                 ReplicaExpansion.applyToNewIndex(defaults.withOverrides(definition), metadata)
                         .withSettings(createDateSettings(LifecyclePolicy.START_DATE))
+                        .withSettings(
+                                FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_5_0)
+                                        ? Map.of(IndexSettings.ESTIMATES_TIMESTAMPS_KEY, "true")
+                                        : Map.of())
                         .settings(),
                 MappedFieldsReader.applyFeatureLevel(metadata, ComposedMappings.getJson(definition))));
     }

@@ -4,6 +4,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.node.fields.FieldTypeService;
 import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.search.index.OperationSource;
@@ -102,6 +103,15 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
     @Override
     public Closeable retainHistory(long seqNo) {
         return history.acquireLease(seqNo)::close;
+    }
+
+    @Override
+    public boolean estimatesTimestamps() {
+        return metadata.get()
+                .getIndex(indexId)
+                .settings()
+                .getValues()
+                .containsKey(IndexSettings.ESTIMATES_TIMESTAMPS_KEY);
     }
 
     /** Throws a status 503 error if a batch arrived before the metadata with its mapping version. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.json.JsonFields;
 import io.seqstore.search.mapping.DateFormat;
+import io.seqstore.search.mapping.ZoneNames;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
@@ -33,17 +34,20 @@ final class DateParser {
     private interface InputFormat {
         /** @param now has the zone of a text without one */
         @Nullable
-        Instant tryParse(String text, ZonedDateTime now);
+        Instant tryParse(String text, ZonedDateTime now, ZoneNames zoneNames);
     }
 
     private final FieldPath target;
+    private final boolean setsTimestamp;
     private final Function<IngestDocument, ZoneId> zones;
     private final List<String> patterns;
     private final Function<IngestDocument, List<InputFormat>> inputFormats;
     private final DateFormat outputFormat;
 
     DateParser(JsonFields options) {
-        target = FieldPath.parse(options.getString("target_field", "@timestamp"));
+        String targetName = options.getString("target_field", "@timestamp");
+        target = FieldPath.parse(targetName);
+        setsTimestamp = targetName.equals("@timestamp");
         zones = compileZone(options.getString("timezone", "UTC"));
         options.requireNode("formats");
         patterns = options.getStrings("formats");
@@ -54,8 +58,9 @@ final class DateParser {
     void convertDate(JsonNode value, IngestDocument document) {
         ZoneId zone = zones.apply(document);
         String text = IngestDocument.toText(value);
+        ZoneNames zoneNames = setsTimestamp ? ZoneNames.forWriteTime(document.getIngestTime()) : ZoneNames.COMMON;
         for (InputFormat input : inputFormats.apply(document)) {
-            Instant instant = input.tryParse(text, document.getIngestTime().atZone(zone));
+            Instant instant = input.tryParse(text, document.getIngestTime().atZone(zone), zoneNames);
             if (instant != null) {
                 document.setValue(target, TextNode.valueOf(outputFormat.format(instant, zone)));
                 return;
@@ -65,18 +70,19 @@ final class DateParser {
     }
 
     /** Takes the current year, except that December and January are adjacent months. */
-    private static @Nullable Instant parseWithoutYear(DateFormat format, String text, ZonedDateTime now) {
+    private static @Nullable Instant parseWithoutYear(
+            DateFormat format, String text, ZonedDateTime now, ZoneNames zoneNames) {
         // The adjacent year is tried first, because a weekday fits only one year.
         if (now.getMonth() == Month.JANUARY || now.getMonth() == Month.DECEMBER) {
             YearMonth adjacentMonth = YearMonth.from(now).plusMonths(now.getMonth() == Month.JANUARY ? -1 : 1);
-            Instant instant = format.tryParse(adjacentMonth.getYear() + " " + text, now.getZone(), false);
+            Instant instant = format.tryParse(adjacentMonth.getYear() + " " + text, now.getZone(), false, zoneNames);
             YearMonth month = instant == null ? null : YearMonth.from(instant.atZone(now.getZone()));
             // An offset in the text can move it into the current month.
             if (adjacentMonth.equals(month) || YearMonth.from(now).equals(month)) {
                 return instant;
             }
         }
-        return format.tryParse(now.getYear() + " " + text, now.getZone(), false);
+        return format.tryParse(now.getYear() + " " + text, now.getZone(), false, zoneNames);
     }
 
     /** The text of a double has an exponent, and can be finer than a nanosecond. */
@@ -134,17 +140,17 @@ final class DateParser {
             case "ISO8601" -> compileFormat("date_optional_time", locale);
             case "UNIX", "UNIX_MS" -> {
                 InputFormat epoch = compileFormat(pattern.equals("UNIX") ? "epoch_second" : "epoch_millis", locale);
-                yield (text, now) -> epoch.tryParse(removeExponent(text), now);
+                yield (text, now, zoneNames) -> epoch.tryParse(removeExponent(text), now, zoneNames);
             }
-            case "TAI64N" -> (text, _) -> parseTai64n(text);
+            case "TAI64N" -> (text, _, _) -> parseTai64n(text);
             case String _
             when lacksYear(pattern) -> {
                 DateFormat format = DateFormat.forPattern("uuuu " + pattern, locale);
-                yield (text, now) -> parseWithoutYear(format, text, now);
+                yield (text, now, zoneNames) -> parseWithoutYear(format, text, now, zoneNames);
             }
             default -> {
                 DateFormat format = DateFormat.forPattern(pattern, locale);
-                yield (text, now) -> format.tryParse(text, now.getZone(), false);
+                yield (text, now, zoneNames) -> format.tryParse(text, now.getZone(), false, zoneNames);
             }
         };
     }

@@ -209,6 +209,7 @@ public final class IndexEndpoints {
         values.remove(LifecyclePolicy.UNCONFIRMED_DATE_KEY);
         values.remove(RolloverPlanner.REQUEST_KEY);
         values.remove(LifecyclePolicy.READ_ONLY_APPLIED_KEY);
+        values.remove(IndexSettings.ESTIMATES_TIMESTAMPS_KEY);
         values.remove(AliasFence.EPOCH.key());
         values.remove(AliasFence.ROLLOVER_EPOCH_KEY);
         DataStreamLifecycle.SETTING_KEYS.forEach(values::remove);

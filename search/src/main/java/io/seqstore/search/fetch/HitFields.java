@@ -64,6 +64,10 @@ final class HitFields {
 
     private final List<String> unmappedPatterns;
     private final DocValueField ignoredField;
+
+    /** Null unless {@code fields} has the timestamp, and the index may have an estimate that the source does not show. */
+    private @Nullable DocValueField indexedTimestamps;
+
     private final DocumentBatch batch = new DocumentBatch();
 
     HitFields(FetchOptions options, QueryContext context) {
@@ -82,7 +86,15 @@ final class HitFields {
             boolean isPattern = Wildcards.isPattern(request.pattern());
             for (String name :
                     isPattern ? view.getFields().expandPattern(request.pattern()) : List.of(request.pattern())) {
-                resolveGroup(name).fields.put(name, resolveSourceField(request, name));
+                List<SourceField> variants = resolveSourceField(request, name);
+                resolveGroup(name).fields.put(name, variants);
+                if (name.equals(FieldMapping.TIMESTAMP_NAME)
+                        && variants.size() == 1
+                        && variants.getFirst().mapping.kind().isDate()
+                        && variants.getFirst().mapping.isAggregatable()
+                        && view.getFields().hasIgnoredValues(name)) {
+                    indexedTimestamps = resolveDocValueField(name, request.format());
+                }
             }
             if (isPattern && view.getFields().hasKeyedValues()) {
                 keyedRequests.add(request);
@@ -167,6 +179,9 @@ final class HitFields {
 
     void openSegment(LeafReaderContext segment) throws IOException {
         ignoredField.column.openSegment(segment);
+        if (indexedTimestamps != null) {
+            indexedTimestamps.column.openSegment(segment);
+        }
         for (DocValueField field : docValueFields.values()) {
             field.column.openSegment(segment);
         }
@@ -185,6 +200,16 @@ final class HitFields {
             }
         }
         addSourceFields(rootGroup, source, fields);
+        if (indexedTimestamps != null) {
+            ArrayNode times = readDocValues(indexedTimestamps, document);
+            // Otherwise they keep the order of the source.
+            if (!fields.path(FieldMapping.TIMESTAMP_NAME)
+                    .valueStream()
+                    .toList()
+                    .containsAll(times.valueStream().toList())) {
+                fields.set(FieldMapping.TIMESTAMP_NAME, times);
+            }
+        }
         FieldGroup keyedGroup = new FieldGroup("");
         if (!keyedRequests.isEmpty()) {
             collectKeyedFields(source, keyedGroup);

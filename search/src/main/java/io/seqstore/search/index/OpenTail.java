@@ -144,7 +144,8 @@ final class OpenTail implements Closeable {
 
     /** Returns the last sequence number that the tail now covers. */
     private long parseOperations(TypeSelector types, long requiredSeqNo, long toSeqNo) {
-        OperationParser parser = new OperationParser(source::getMapping, types, builder, deletedSeqNos::add);
+        OperationParser parser = new OperationParser(source::getMapping, types, builder, deletedSeqNos::add)
+                .withTimestampEstimates(source.estimatesTimestamps());
         OperationCursor cursor = new OperationCursor(source, version.lastSeqNo + 1, toSeqNo);
         while (cursor.hasOperation()) {
             if (cursor.peekSeqNo() <= requiredSeqNo) {

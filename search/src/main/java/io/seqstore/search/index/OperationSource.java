@@ -33,6 +33,11 @@ public interface OperationSource extends SourceStore {
 
     Mapping getMapping(long mappingVersion);
 
+    /** Returns whether an unreadable {@code @timestamp} is indexed by an estimate. That is the same for all copies, and never changes. */
+    default boolean estimatesTimestamps() {
+        return false;
+    }
+
     /** While the index is upgrading, operations with a lower mapping version are those that release 0.1.0 wrote. */
     default int getReleaseMappingCount() {
         return 0;

@@ -103,7 +103,8 @@ final class RangeIndexer {
         while (cursor.hasOperation()) {
             try (Closeable _ = resources.buildMemory().reserveBytes(resources.bufferBytes());
                     SegmentBuilder builder = new SegmentBuilder(resources.bufferBytes())) {
-                OperationParser parser = new OperationParser(source::getMapping, types, builder, deletedSeqNos::add);
+                OperationParser parser = new OperationParser(source::getMapping, types, builder, deletedSeqNos::add)
+                        .withTimestampEstimates(source.estimatesTimestamps());
                 long firstSeqNo = cursor.getNextSeqNo();
                 adaptBatchSize(parseOperations(cursor, parser, builder), builder);
                 if (builder.getDocumentCount() > 0) {

@@ -15,6 +15,7 @@ import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -31,6 +32,8 @@ import java.util.IllformedLocaleException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.TimeZone;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,8 @@ public final class DateFormat {
     private static final Pattern EPOCH_NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{0,9})?");
     private static final Pattern NEGATIVE_INTEGER = Pattern.compile("-\\d+");
 
+    private static final Pattern SHORT_ZONE_LETTERS = Pattern.compile("(?<!z)z{1,3}(?!z)");
+    private static final Pattern UPPERCASE_WORD = Pattern.compile("(?<![A-Za-z])[A-Z]{2,4}(?![A-Za-z])");
     private static final Pattern NON_YEAR_INTEGER = Pattern.compile("\\d{1,3}|\\d{5,}");
     private static final Pattern QUOTED_TEXT_OR_YEAR = Pattern.compile("('[^']*')|Y");
 
@@ -157,6 +162,16 @@ public final class DateFormat {
 
     /** As {@link #parse}, but returns null if no alternative accepts {@code text}. */
     public @Nullable Instant tryParse(String text, ZoneId zone, boolean roundUp) {
+        return tryParse(text, zone, roundUp, ZoneNames.COMMON);
+    }
+
+    /** Returns the most likely time of a line that arrived at {@code writeTime}, and whose timestamp has no single reading. */
+    public Instant estimateTime(String text, Instant writeTime) {
+        Instant instant = tryParse(text, ZoneOffset.UTC, false, ZoneNames.forWriteTime(writeTime));
+        return instant != null ? instant : LogTimestamps.estimateTime(text, writeTime);
+    }
+
+    public @Nullable Instant tryParse(String text, ZoneId zone, boolean roundUp, ZoneNames zoneNames) {
         for (Alternative alternative : alternatives.getValue()) {
             if (hasEpoch
                     && alternative instanceof Calendar calendar
@@ -169,7 +184,7 @@ public final class DateFormat {
                         ? LogTimestamps.parseNumber(text, zone, roundUp)
                         : null;
                 if (instant == null) {
-                    instant = alternative.parse(hasOuterSpace ? text.trim() : text, zone, roundUp);
+                    instant = alternative.parse(hasOuterSpace ? text.trim() : text, zone, roundUp, zoneNames);
                 }
                 if (instant != null) {
                     return instant;
@@ -178,7 +193,7 @@ public final class DateFormat {
                 // A field is out of range; a later alternative may accept the text.
             }
         }
-        return leniency == Leniency.NONE ? null : LogTimestamps.parseText(text, zone, roundUp);
+        return leniency == Leniency.NONE ? null : LogTimestamps.parseText(text, zone, roundUp, zoneNames);
     }
 
     /**
@@ -268,11 +283,19 @@ public final class DateFormat {
                             NamedDateFormats.createParser(name, strict),
                             NamedDateFormats.createPrinter(namedPattern),
                             false,
-                            name.equals("date") || name.equals("year_month_day"));
+                            name.equals("date") || name.equals("year_month_day"),
+                            false);
                 }
                 DateTimeFormatter formatter = DateTimeFormatter.ofPattern(replaceWeekBasedYear(text), locale)
                         .withResolverStyle(ResolverStyle.STRICT);
-                yield new Calendar(formatter, formatter, false);
+                yield new Calendar(
+                        formatter,
+                        formatter,
+                        false,
+                        false,
+                        SHORT_ZONE_LETTERS
+                                .matcher(text.replaceAll("'[^']*'", ""))
+                                .find());
             }
         };
     }
@@ -286,7 +309,7 @@ public final class DateFormat {
 
     private sealed interface Alternative {
         @Nullable
-        Instant parse(String text, ZoneId zone, boolean roundUp);
+        Instant parse(String text, ZoneId zone, boolean roundUp, ZoneNames zoneNames);
 
         String format(Instant instant, ZoneId zone);
     }
@@ -296,7 +319,7 @@ public final class DateFormat {
         static final Epoch MILLIS = new Epoch(3);
 
         @Override
-        public @Nullable Instant parse(String text, ZoneId zone, boolean roundUp) {
+        public @Nullable Instant parse(String text, ZoneId zone, boolean roundUp, ZoneNames zoneNames) {
             return EPOCH_NUMBER.matcher(text).matches()
                     ? convertEpochNumber(new BigDecimal(text), scale, roundUp && !text.contains("."))
                     : null;
@@ -312,14 +335,19 @@ public final class DateFormat {
         }
     }
 
-    private record Calendar(DateTimeFormatter parser, DateTimeFormatter printer, boolean iso, boolean hasOptionalMonth)
+    private record Calendar(
+            DateTimeFormatter parser,
+            DateTimeFormatter printer,
+            boolean iso,
+            boolean hasOptionalMonth,
+            boolean hasZoneAbbreviation)
             implements Alternative {
         Calendar(DateTimeFormatter parser, DateTimeFormatter printer, boolean iso) {
-            this(parser, printer, iso, iso);
+            this(parser, printer, iso, iso, false);
         }
 
         @Override
-        public @Nullable Instant parse(String text, ZoneId zone, boolean roundUp) {
+        public @Nullable Instant parse(String text, ZoneId zone, boolean roundUp, ZoneNames zoneNames) {
             // The unresolved form rejects a mismatch without an exception, and tells which fields are missing.
             ParsePosition position = new ParsePosition(0);
             TemporalAccessor present = parser.parseUnresolved(text, position);
@@ -353,10 +381,36 @@ public final class DateFormat {
                                     getField(present, SECOND_OF_MINUTE, roundUp ? 59 : 0),
                                     getField(present, NANO_OF_SECOND, roundUp ? 999_999_999 : 0));
             // A zone name such as CST is ambiguous, so an offset has precedence.
-            ZoneId effectiveZone = present.isSupported(ChronoField.OFFSET_SECONDS)
-                    ? ZoneOffset.from(resolved)
-                    : Objects.requireNonNullElse(resolved.query(TemporalQueries.zone()), zone);
-            return ZonedDateTime.of(date, time, effectiveZone).toInstant();
+            if (present.isSupported(ChronoField.OFFSET_SECONDS)) {
+                return date.atTime(time).toInstant(ZoneOffset.from(resolved));
+            }
+            ZoneId parsedZone = resolved.query(TemporalQueries.zone());
+            ZoneId effectiveZone = parsedZone != null && hasZoneAbbreviation
+                    ? resolveAbbreviation(text, parsedZone, date.atTime(time), zoneNames)
+                    : Objects.requireNonNullElse(parsedZone, zone);
+            return effectiveZone == null
+                    ? null
+                    : ZonedDateTime.of(date, time, effectiveZone).toInstant();
+        }
+
+        /** The letter {@code z} also accepts the id of a zone. {@code parsedZone} counts only if the text has its id or its own name. */
+        private @Nullable ZoneId resolveAbbreviation(
+                String text, ZoneId parsedZone, LocalDateTime time, ZoneNames zoneNames) {
+            if (!ZoneNames.isKnown(parsedZone.getId()) && text.contains(parsedZone.getId())) {
+                return parsedZone;
+            }
+            Matcher word = UPPERCASE_WORD.matcher(text);
+            while (word.find()) {
+                if (ZoneNames.isKnown(word.group())) {
+                    return zoneNames.findOffset(word.group(), time);
+                }
+            }
+            TimeZone region = TimeZone.getTimeZone(parsedZone);
+            return text.contains(parsedZone.getId())
+                            || text.contains(region.getDisplayName(false, TimeZone.SHORT, parser.getLocale()))
+                            || text.contains(region.getDisplayName(true, TimeZone.SHORT, parser.getLocale()))
+                    ? parsedZone
+                    : null;
         }
 
         @Override

@@ -1,51 +1,43 @@
 package io.seqstore.search.mapping;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses the timestamps that logging libraries write. It accepts no text with several readings: one without a year, with
- * day and month in an unknown order, or with a zone abbreviation that several regions use.
+ * Parses the timestamps that logging libraries write. A text without a year, with day and month in an unknown order, or with a less
+ * common zone abbreviation is read only by {@link #estimateTime}.
  */
 final class LogTimestamps {
     private static final int MAX_LENGTH = 128;
     private static final List<String> MONTH_NAMES =
             List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
 
-    private static final Map<String, Integer> OFFSET_HOURS_BY_ZONE_NAME = Map.ofEntries(
-            Map.entry("Z", 0),
-            Map.entry("UTC", 0),
-            Map.entry("GMT", 0),
-            Map.entry("WET", 0),
-            Map.entry("WEST", 1),
-            Map.entry("CET", 1),
-            Map.entry("CEST", 2),
-            Map.entry("EET", 2),
-            Map.entry("EEST", 3),
-            Map.entry("MSK", 3),
-            Map.entry("JST", 9),
-            Map.entry("KST", 9),
-            Map.entry("AEST", 10),
-            Map.entry("AEDT", 11),
-            Map.entry("EDT", -4),
-            Map.entry("EST", -5),
-            Map.entry("MDT", -6),
-            Map.entry("MST", -7),
-            Map.entry("PDT", -7),
-            Map.entry("PST", -8));
+    /** Existing search indices lack the values with any other abbreviation, and a rebuilt copy must agree with them. */
+    private static final Set<String> ZONE_NAMES =
+            Set.of("Z UTC GMT WET WEST CET CEST EET EEST MSK JST KST AEST AEDT EDT EST MDT MST PDT PST".split(" "));
+
+    /** A time without a zone can be 14 hours ahead. */
+    private static final Duration MAX_LEAD = Duration.ofDays(1);
 
     private static final String YEAR = "(?<year>\\d{4})";
     private static final String DAY = "(?<day>\\d\\d?)";
@@ -77,26 +69,110 @@ final class LogTimestamps {
                     YEAR + "[-/ ]" + MONTH_NAME + "(?:[-/]| +)" + DAY + " " + TIME + ZONE,
                     // 20270105T100000,123
                     COMPACT_DATE + "[t _-]" + COMPACT_TIME + ZONE)
-            .map(layout -> Pattern.compile("\\[?" + layout + COMMENT + "\\]?", Pattern.CASE_INSENSITIVE))
+            .map(LogTimestamps::compileLayout)
+            .toList();
+
+    /** The numbers {@code first} and {@code next} are the month and the day, in either order. */
+    private static final List<Pattern> INCOMPLETE_LAYOUTS = Stream.of(
+                    // Jan  5 10:00:00 and 05 Jan 10:00:00
+                    WEEKDAY + MONTH_NAME + " +" + DAY + ",? " + TIME + ZONE,
+                    WEEKDAY + DAY + "[-/ ]" + MONTH_NAME + " " + TIME + ZONE,
+                    // I0105 10:00:00.123456
+                    "[iwef](?<month>\\d\\d)(?<day>\\d\\d) " + TIME + ZONE,
+                    // 01/05/2027 10:00:00, 05.01.27 10:00 and 01-05 10:00:00.123
+                    "(?<first>\\d\\d?)[-/.](?<next>\\d\\d?)(?:[-/.](?<year>\\d{4}|\\d\\d))?(?:,? +|[t:-])" + TIME
+                            + ZONE,
+                    TIME + ZONE)
+            .map(LogTimestamps::compileLayout)
             .toList();
 
     private static final Pattern COMPACT_NUMBER = Pattern.compile(COMPACT_DATE + COMPACT_TIME);
     private static final Pattern EPOCH_NUMBER = Pattern.compile("[1-9]\\d{0,18}(\\.\\d{1,18})?([eE]\\+?\\d\\d?)?");
 
+    private record DateFields(int year, int month, int day) {}
+
     private LogTimestamps() {}
 
-    /** Returns null unless {@code text} is a date with a time. {@code zone} applies if it names none. */
-    static @Nullable Instant parseText(String text, ZoneId zone, boolean roundUp) {
+    private static Pattern compileLayout(String layout) {
+        return Pattern.compile("\\[?" + layout + COMMENT + "\\]?", Pattern.CASE_INSENSITIVE);
+    }
+
+    private static @Nullable Matcher matchLayouts(List<Pattern> layouts, String text) {
         if (text.length() > MAX_LENGTH) {
             return null;
         }
-        for (Pattern layout : LAYOUTS) {
+        for (Pattern layout : layouts) {
             Matcher fields = layout.matcher(text.strip());
             if (fields.matches()) {
-                return resolveFields(fields, zone, roundUp);
+                return fields;
             }
         }
         return null;
+    }
+
+    /** Returns null unless {@code text} is a date with a time. {@code zone} applies if it names none. */
+    static @Nullable Instant parseText(String text, ZoneId zone, boolean roundUp, ZoneNames zoneNames) {
+        Matcher fields = matchLayouts(LAYOUTS, text);
+        String zoneName = fields == null ? null : findZoneName(fields);
+        return fields == null || (zoneName != null && !ZONE_NAMES.contains(zoneName))
+                ? null
+                : resolveFields(fields, listDates(fields, null).getFirst(), zone, roundUp, zoneNames);
+    }
+
+    /** Returns the reading of {@code text} that is nearest to {@code writeTime} and, if possible, not long after it. With none, returns that time. */
+    static Instant estimateTime(String text, Instant writeTime) {
+        Matcher complete = matchLayouts(LAYOUTS, text);
+        Matcher fields = complete != null ? complete : matchLayouts(INCOMPLETE_LAYOUTS, text);
+        if (fields == null) {
+            return writeTime;
+        }
+        return listDates(fields, LocalDate.ofInstant(writeTime, ZoneOffset.UTC)).stream()
+                .map(date -> resolveFields(fields, date, ZoneOffset.UTC, false, ZoneNames.forWriteTime(writeTime)))
+                .filter(Objects::nonNull)
+                .min(Comparator.comparing((Instant time) -> time.isAfter(writeTime.plus(MAX_LEAD)))
+                        .thenComparing(time -> Duration.between(time, writeTime).abs()))
+                .orElse(writeTime);
+    }
+
+    /**
+     * Returns the possible dates, which need not exist.
+     *
+     * @param today null if {@code fields} have a complete layout
+     */
+    private static List<DateFields> listDates(Matcher fields, @Nullable LocalDate today) {
+        String year = findGroup(fields, "year");
+        String month = findGroup(fields, "month");
+        String first = findGroup(fields, "first");
+        if (month == null && first == null) {
+            return IntStream.rangeClosed(-1, 1)
+                    .mapToObj(requireNonNull(today)::plusDays)
+                    .map(date -> new DateFields(date.getYear(), date.getMonthValue(), date.getDayOfMonth()))
+                    .toList();
+        }
+        List<DateFields> dates = new ArrayList<>();
+        int lastYear = year == null
+                ? requireNonNull(today).getYear() + 1
+                : Integer.parseInt(year) + (year.length() == 2 ? 2000 : 0);
+        // February 29 can be four years ago.
+        for (int candidate = year == null ? lastYear - 5 : lastYear; candidate <= lastYear; candidate++) {
+            if (month != null) {
+                dates.add(new DateFields(
+                        candidate,
+                        month.length() < 3
+                                ? Integer.parseInt(month)
+                                : MONTH_NAMES.indexOf(month.toLowerCase(Locale.ROOT)) + 1,
+                        Integer.parseInt(fields.group("day"))));
+                continue;
+            }
+            int firstNumber = Integer.parseInt(requireNonNull(first));
+            int nextNumber = Integer.parseInt(fields.group("next"));
+            dates.add(new DateFields(candidate, firstNumber, nextNumber));
+            dates.add(new DateFields(candidate, nextNumber, firstNumber));
+            if (year != null && year.length() == 2) {
+                dates.add(new DateFields(2000 + firstNumber, nextNumber, Integer.parseInt(year)));
+            }
+        }
+        return dates;
     }
 
     /**
@@ -113,26 +189,27 @@ final class LogTimestamps {
             return DateFormat.convertEpochNumber(number, digitCount - 10, roundUp && !text.contains("."));
         }
         Matcher fields = COMPACT_NUMBER.matcher(text);
-        return fields.matches() ? resolveFields(fields, zone, roundUp) : null;
+        return fields.matches()
+                ? resolveFields(fields, listDates(fields, null).getFirst(), zone, roundUp, ZoneNames.COMMON)
+                : null;
     }
 
-    private static @Nullable Instant resolveFields(Matcher fields, ZoneId defaultZone, boolean roundUp) {
-        String month = fields.group("month");
+    private static @Nullable Instant resolveFields(
+            Matcher fields, DateFields dateFields, ZoneId defaultZone, boolean roundUp, ZoneNames zoneNames) {
         String second = fields.group("second");
         String fraction = fields.group("fraction");
         try {
-            LocalDate date = LocalDate.of(
-                    Integer.parseInt(fields.group("year")),
-                    month.length() < 3
-                            ? Integer.parseInt(month)
-                            : MONTH_NAMES.indexOf(month.toLowerCase(Locale.ROOT)) + 1,
-                    Integer.parseInt(fields.group("day")));
+            LocalDate date = LocalDate.of(dateFields.year, dateFields.month, dateFields.day);
             LocalTime time = LocalTime.of(
                     resolveHour(fields),
                     Integer.parseInt(fields.group("minute")),
                     second != null ? Integer.parseInt(second) : roundUp ? 59 : 0,
                     fraction != null ? Integer.parseInt(fraction + "00000000", 0, 9, 10) : roundUp ? 999_999_999 : 0);
-            ZoneId zone = resolveZone(fields, defaultZone);
+            String offset = findGroup(fields, "offset");
+            String name = findZoneName(fields);
+            ZoneId zone = name != null
+                    ? zoneNames.findOffset(name, date.atTime(time))
+                    : offset != null ? ZoneOffset.of(offset) : defaultZone;
             return zone == null ? null : ZonedDateTime.of(date, time, zone).toInstant();
         } catch (DateTimeException _) {
             return null;
@@ -145,14 +222,10 @@ final class LogTimestamps {
         return halfDay == null || hour > 12 ? hour : hour % 12 + (halfDay.equalsIgnoreCase("p") ? 12 : 0);
     }
 
-    private static @Nullable ZoneId resolveZone(Matcher fields, ZoneId defaultZone) {
-        String offset = findGroup(fields, "offset");
+    /** An offset has precedence over an abbreviation. */
+    private static @Nullable String findZoneName(Matcher fields) {
         String name = findGroup(fields, "zoneName");
-        if (offset != null || name == null) {
-            return offset != null ? ZoneOffset.of(offset) : defaultZone;
-        }
-        Integer offsetHours = OFFSET_HOURS_BY_ZONE_NAME.get(name.toUpperCase(Locale.ROOT));
-        return offsetHours == null ? null : ZoneOffset.ofHours(offsetHours);
+        return name == null || findGroup(fields, "offset") != null ? null : name.toUpperCase(Locale.ROOT);
     }
 
     private static @Nullable String findGroup(Matcher fields, String name) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.task.SearchTask;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -184,9 +185,11 @@ public final class FieldTypes {
                                 + "] also has values that do not fit its type; queries find them, but sorts and aggregations omit them");
         Stream<String> dateWarnings = listNames(UNREADABLE_DATES_PREFIX).stream()
                 .sorted()
-                .map(
-                        name -> "field [" + name.substring(UNREADABLE_DATES_PREFIX.length())
-                                + "] has values that cannot be read as dates, so time ranges, sorts and aggregations omit them");
+                .map(name -> "field [" + name.substring(UNREADABLE_DATES_PREFIX.length())
+                        + "] has values that cannot be read as dates, so time ranges, sorts and aggregations omit them"
+                        + (name.equals(UNREADABLE_DATES_PREFIX + FieldMapping.TIMESTAMP_NAME)
+                                ? ", or use an estimate from the time of their write"
+                                : ""));
         return Stream.concat(variantWarnings, dateWarnings).toList();
     }
 

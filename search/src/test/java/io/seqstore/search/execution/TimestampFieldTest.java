@@ -2,16 +2,22 @@ package io.seqstore.search.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.batch.GeneratedIds;
+import io.seqstore.common.batch.RequestId;
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -117,6 +123,45 @@ class TimestampFieldTest extends LocalSearchTestBase {
         for (String request : requests) {
             assertThat(runSearch(request).getFieldTypes().listWarnings()).isEmpty();
         }
+    }
+
+    /** Each value has its own write time, and is repeated so that its column is converted as a whole. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "true,false", "true,true"})
+    void estimatesAValueWithoutASingleReading(boolean hasColumns, boolean isExplicit) throws IOException {
+        List<String> values = List.of(
+                "Jan %d 10:00:00",
+                "2027-01-0%d 18:00:00 PST", "2027-01-0%d 02:00:00 PST", "2027-01-0%d 18:00:00 +0800 CST", "soon");
+        TestIndex shard = addShard();
+        shard.getHistory().addMapping(Mapping.parse(isExplicit ? DATA_STREAM_MAPPING.replace('\'', '"') : "{}"));
+        shard.getHistory().setColumns(hasColumns);
+        Map<String, Long> expectedCounts = new HashMap<>();
+        for (int day = 1; day <= 9; day++) {
+            long writeMillis = Instant.parse("2027-01-0" + day + "T10:00:00Z").toEpochMilli();
+            shard.getHistory().setWriteTime(writeMillis);
+            for (String value : values) {
+                shard.index(value + day, "{\"@timestamp\":\"" + value.replace("%d", Integer.toString(day)) + "\"}");
+            }
+            expectedCounts.put(Long.toString(writeMillis), (long) values.size());
+        }
+
+        assertThat(countBuckets(ALL, "{'terms':{'field':'@timestamp'}}")).isEqualTo(expectedCounts);
+        assertThat(runSearch("{'query':{'term':{'_ignored':'@timestamp'}}}").getTotalHits())
+                .isEqualTo(3 * 9);
+        assertThat(runSearch("{'query':" + DAY + "}").getFieldTypes().listWarnings())
+                .singleElement()
+                .asString()
+                .contains("estimate");
+    }
+
+    @Test
+    void takesTheWriteTimeFromAGeneratedIdThatARestoreRepeats() throws IOException {
+        RequestId firstWrite = RequestId.generate(1_799_143_201_000L, new Random(1), 0, 1);
+        TestIndex shard = addShard();
+        shard.getHistory().setWriteTime(Instant.parse("2029-06-01T00:00:00Z").toEpochMilli());
+        shard.index(GeneratedIds.formatId(firstWrite, 0), "{\"@timestamp\":\"Jan  5 10:00:00\"}");
+
+        assertThat(runSearch("{'query':" + DAY + "}").getTotalHits()).isOne();
     }
 
     @Test

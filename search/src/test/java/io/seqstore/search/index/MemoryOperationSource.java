@@ -48,6 +48,8 @@ public final class MemoryOperationSource implements OperationSource {
     private Runnable decisionListener = () -> {};
     private long maxAvailableMappingVersion = Long.MAX_VALUE;
 
+    private volatile long writeTimeMillis;
+
     public MemoryOperationSource(String mappingJson) {
         addMapping(Mapping.parse(mappingJson));
     }
@@ -55,6 +57,16 @@ public final class MemoryOperationSource implements OperationSource {
     public void addMapping(Mapping mapping) {
         mappings.add(mapping);
         setDynamicFields(catalog.getDynamicFields());
+    }
+
+    /** Enables the estimates of timestamps, and sets the time of the next operations. */
+    public void setWriteTime(long epochMillis) {
+        writeTimeMillis = epochMillis;
+    }
+
+    @Override
+    public boolean estimatesTimestamps() {
+        return writeTimeMillis > 0;
     }
 
     public void setFieldLimit(int limit) {
@@ -116,7 +128,7 @@ public final class MemoryOperationSource implements OperationSource {
                 null,
                 1,
                 previousSeqNo == null ? Operation.NO_SEQ_NO : previousSeqNo,
-                new RequestId(0, 0),
+                new RequestId(writeTimeMillis << 12, 0),
                 0);
         entries.add(new Entry(operation, source == null ? "" : source, mappings.size() - 1));
         return seqNo;

@@ -78,6 +78,54 @@ class LogTimestampsTest {
                 .isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Jan  5 10:00:00              | 2027-01-05T10:00:01Z | 2027-01-05T10:00:00Z
+            Dec 31 23:59:59              | 2027-01-01T00:00:01Z | 2026-12-31T23:59:59Z
+            Jan  1 09:00:00              | 2026-12-31T23:00:00Z | 2027-01-01T09:00:00Z
+            Jan  5 10:00:00              | 2027-11-01T00:00:00Z | 2027-01-05T10:00:00Z
+            Feb 29 10:00:00              | 2027-01-05T00:00:00Z | 2024-02-29T10:00:00Z
+            I0105 10:00:00.123456        | 2027-01-05T10:00:01Z | 2027-01-05T10:00:00.123456Z
+            01-05 10:00:00.123           | 2027-01-05T10:00:01Z | 2027-01-05T10:00:00.123Z
+            01/05/2027 10:00:00          | 2027-01-06T00:00:00Z | 2027-01-05T10:00:00Z
+            01/05/2027 10:00:00          | 2027-05-02T00:00:00Z | 2027-05-01T10:00:00Z
+            01/05/2027 10:00:00          | 2027-04-20T00:00:00Z | 2027-01-05T10:00:00Z
+            1/5/27, 1:00 PM              | 2027-01-06T00:00:00Z | 2027-01-05T13:00:00Z
+            27/01/05 10:00:00            | 2027-01-06T00:00:00Z | 2027-01-05T10:00:00Z
+            23:59:59.5                   | 2027-01-06T00:00:00Z | 2027-01-05T23:59:59.5Z
+            2027-01-05 18:00:00 CST      | 2027-01-05T10:00:01Z | 2027-01-05T10:00:00Z
+            2027-01-05 04:00:00 CST      | 2027-01-05T10:00:01Z | 2027-01-05T10:00:00Z
+            2027-01-05 04:00:00 CST      | 2027-01-09T00:00:00Z | 2027-01-05T10:00:00Z
+            2027-01-05 18:00:00 CST      | 2027-01-05T13:00:00Z | 2027-01-05T10:00:00Z
+            Tue Jan  5 18:00:00 PST 2027 | 2027-01-05T10:00:01Z | 2027-01-05T10:00:00Z
+            2027-02-30 10:00:00          | 2027-01-05T10:00:01Z | 2027-01-05T10:00:01Z
+            soon                         | 2027-01-05T10:00:01Z | 2027-01-05T10:00:01Z
+            """)
+    void estimatesATimeFromItsWrite(String text, Instant writeTime, Instant expectedTime) {
+        assertThat(DateFormat.DEFAULT_TIMESTAMP.estimateTime(text, writeTime)).isEqualTo(expectedTime);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2026-07-25 12:00 BST, 11:00",
+        "2026-07-25 12:00 IST, 06:30",
+        "2026-07-25 12:00 EST, 17:00",
+        "2026-07-25 12:00 CET, 11:00",
+        "2026-07-25 12:00 CST, 18:00",
+        "2026-11-01 01:30 PST, 09:30",
+        "2026-11-01 01:30 PDT, 08:30",
+        "2026-07-25 12:00 UTC, 12:00",
+        "2026-07-25 12:00 Z, 12:00",
+        "2026-07-25 12:00 GMT+02:00, 10:00",
+        "2026-07-25 12:00 +02:00, 10:00",
+        "2026-07-25 12:00 Europe/Paris, 10:00",
+        "2026-01-25 12:00 PST8PDT, 20:00"
+    })
+    void readsTheZoneAbbreviationOfAPatternAsAnOffset(String text, String expectedTime) {
+        assertThat(DateFormat.forPattern("yyyy-MM-dd HH:mm z").parse(text, ZoneOffset.UTC, false))
+                .isEqualTo(text.substring(0, 10) + "T" + expectedTime + ":00Z");
+    }
+
     @Test
     void appliesTheZoneAndRoundingOfAQuery() {
         assertThat(DateFormat.DEFAULT_TIMESTAMP.parse("2027-01-05 11:00", ZoneOffset.ofHours(1), true))

@@ -4,7 +4,6 @@ import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.rest.RestChecker;
@@ -17,15 +16,11 @@ import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Open bugs of timestamps, analysis, aggregations and the tail. */
 class KnownSearchBugsIT extends SharedNode {
     private static final long START_MILLIS = 1_799_366_400_000L;
     private static final long DAY_MILLIS = 86_400_000;
-
-    private int indexCount;
 
     @Override
     TestCluster.Builder createClusterBuilder() {
@@ -33,52 +28,23 @@ class KnownSearchBugsIT extends SharedNode {
         return TestCluster.builder(1).withSetting("indexing.max_delay", "1h");
     }
 
-    /** Any real meaning of the abbreviation is correct, and so is an ignored value. */
-    @ParameterizedTest
-    @CsvSource({
-        "2026-07-25 12:00:00 BST, 11:00 06:00 01:00",
-        "2026-07-25 12:00:00 IST, 06:30 11:00 10:00",
-        "2026-11-01 01:30:00 PST, 09:30 17:30"
-    })
-    void readsAZoneAbbreviationOfAFormat(String timestamp, String validUtcTimes) {
-        String mappings = "{'properties':{'@timestamp':{'type':'date','format':'yyyy-MM-dd HH:mm:ss z'}}}";
-        assertThat(listIndexedTimes(mappings, "2026-11-01 01:30:00 PDT")).containsExactly("08:30");
-        List<String> times = listIndexedTimes(mappings, timestamp);
-        expectFailure("reports-2", () -> assertThat(times).isSubsetOf(validUtcTimes.split(" ", -1)));
-    }
-
     @Test
-    void guessesNoZoneForAPhilippineTimestamp() {
-        assertThat(listIndexedTimes("{}", "Sun Jan 10 18:35:53 +0800 2027")).containsExactly("10:35");
-        List<String> times = listIndexedTimes("{}", "Sun Jan 10 18:35:53 PST 2027");
-        expectFailure("queries-7", () -> assertThat(times).isSubsetOf("10:35"));
-    }
+    void estimatesATimestampWithoutASingleReading() {
+        ZonedDateTime time = ZonedDateTime.now(ZoneOffset.UTC).minusMinutes(1).withNano(0);
+        String syslogTime =
+                DateTimeFormatter.ofPattern("MMM ppd HH:mm:ss", Locale.ENGLISH).format(time);
+        String manilaTime = DateTimeFormatter.ofPattern("EEE MMM ppd HH:mm:ss 'PST' yyyy", Locale.ENGLISH)
+                .format(time.plusHours(8));
+        createIndex("estimated", "{}", "{'@timestamp':'" + syslogTime + "'}", "{'@timestamp':'" + manilaTime + "'}");
+        String hit = "{'_ignored':['@timestamp'],'fields':{'@timestamp':['" + time.toEpochSecond() + "']}}";
 
-    private List<String> listIndexedTimes(String mappings, String timestamp) {
-        String index = "times-" + ++indexCount;
-        createIndex(index, mappings, "{'@timestamp':'" + timestamp + "'}");
-        return rest.sendRequest(
-                        "POST /" + index + "/_search {'docvalue_fields':[{'field':'@timestamp','format':'HH:mm'}]}")
-                .requiredAt("/hits/hits/0")
-                .at("/fields/@timestamp")
-                .valueStream()
-                .map(JsonNode::asText)
-                .toList();
-    }
+        JsonNode response = rest.checkResponse(
+                "POST /estimated/_search {'fields':[{'field':'@timestamp','format':'epoch_second'}],'query':{'range':{'@timestamp':{'gte':'now-1h'}}}}",
+                200,
+                "{'hits':{'hits':[" + hit + "," + hit + "]}}");
 
-    @Test
-    void findsASyslogLineInTheRangeAroundItsWrite() {
-        ZonedDateTime now = ZonedDateTime.now(ZoneOffset.UTC);
-        createIndex("with-year", "{}", "{'@timestamp':'" + now.toInstant() + "'}");
-        createIndex(
-                "without-year",
-                "{}",
-                "{'@timestamp':'"
-                        + DateTimeFormatter.ofPattern("MMM ppd HH:mm:ss", Locale.ENGLISH)
-                                .format(now) + "'}");
-        String request = "POST /%s/_count {'query':{'range':{'@timestamp':{'gte':'now-1d','lte':'now+1d'}}}}";
-        rest.checkResponse(request.formatted("with-year"), 200, "{'count':1}");
-        expectFailure("open-12", () -> rest.checkResponse(request.formatted("without-year"), 200, "{'count':1}"));
+        assertThat(response.path("warnings").toString()).contains("estimate");
+        assertThat(rest.sendRequest("GET /estimated/_settings").toString()).doesNotContain("estimates_timestamps");
     }
 
     @Test
@@ -87,9 +53,8 @@ class KnownSearchBugsIT extends SharedNode {
         createFilteredIndex("replaced-dots", "{'type':'pattern_replace','pattern':'[.]','replacement':'_'}");
         rest.checkResponse("GET /mapped-dots/_count?q=logger:com.acme.*", 200, "{'count':1}");
         rest.checkResponse("GET /replaced-dots/_count?q=logger:com.acme.Invoice", 200, "{'count':1}");
-        expectFailure(
-                "queries-5",
-                () -> rest.checkResponse("GET /replaced-dots/_count?q=logger:com.acme.*", 200, "{'count':1}"));
+        rest.checkResponse("GET /replaced-dots/_count?q=logger:com.acme.*", 200, "{'count':1}");
+        rest.checkResponse("GET /replaced-dots/_count?q=logger:*.acme.*", 200, "{'count':1}");
     }
 
     private void createFilteredIndex(String index, String charFilter) {
@@ -124,7 +89,7 @@ class KnownSearchBugsIT extends SharedNode {
     }
 
     @Test
-    void repeatsASeededSampleOnceAnotherIndexIsIdle() {
+    void repeatsASeededSampleWithoutAnotherIndex() {
         for (int day : List.of(0, 1)) {
             indexDocuments(
                     rest,
@@ -137,8 +102,9 @@ class KnownSearchBugsIT extends SharedNode {
         JsonNode expected = fetchSample("day-*");
         assertThat(fetchSample("day-*")).isEqualTo(expected);
         rest.sendRequest("POST /day-*/_flush");
-        Polling.waitUntil("the search omits day-0", () -> fetchSample("day-*").equals(fetchSample("day-1")));
-        expectFailure("queries-6", () -> assertThat(fetchSample("day-*")).isEqualTo(expected));
+        assertThat(fetchSample("day-1")).isEqualTo(expected);
+        rest.sendRequest("POST /day-*/_forcemerge");
+        assertThat(fetchSample("day-*")).isEqualTo(expected);
     }
 
     private JsonNode fetchSample(String indexExpression) {

@@ -59,6 +59,7 @@ public record IndexDefinition(
             IndexArchive.SETTING_KEY,
             ArchiveRequest.SETTING_KEY,
             IndexSettings.EXPIRY_FENCE_KEY,
+            IndexSettings.ESTIMATES_TIMESTAMPS_KEY,
             IndexSettings.DATA_STREAM_ENABLED_KEY,
             IndexSettings.DATA_STREAM_RETENTION_KEY,
             AliasFence.ROLLOVER_EPOCH_KEY,

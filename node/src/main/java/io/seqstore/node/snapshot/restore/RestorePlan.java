@@ -328,6 +328,10 @@ public record RestorePlan(
         // The index id in this setting can belong to an unrelated index of this cluster.
         settings.remove(IndexSettings.ROLLOVER_SOURCE_ID_KEY);
         settings.putAll(planner.createDateSettings(LifecyclePolicy.START_DATE));
+        if (!FeatureLevels.hasLevel(planner.getMetadata(), Release.FEATURE_LEVEL_0_5_0)) {
+            // The copies of an earlier release would disagree.
+            settings.remove(IndexSettings.ESTIMATES_TIMESTAMPS_KEY);
+        }
         DataStreamLifecycle.SETTING_KEYS.forEach(settings::remove);
         // The policy would otherwise delete the restored index at once.
         OriginationDate.SETTING_KEYS.forEach(settings::remove);

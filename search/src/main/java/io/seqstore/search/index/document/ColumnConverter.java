@@ -10,6 +10,7 @@ import io.seqstore.search.index.document.DocumentSink.NumberColumnConsumer;
 import io.seqstore.search.index.document.DocumentSink.RunAppender;
 import io.seqstore.search.index.document.DocumentSink.StringColumnConsumer;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.ZoneNames;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
@@ -38,8 +39,9 @@ final class ColumnConverter {
         private int outputCount;
         private final ValueEncoder encoder;
 
-        Recorder(FieldMapping field, ValueEncoder.Coercion coercion) {
+        Recorder(FieldMapping field, ValueEncoder.Coercion coercion, ZoneNames zoneNames) {
             encoder = new ValueEncoder(field, this, coercion);
+            encoder.setZoneNames(zoneNames);
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.seqstore.search.index.document;
 
 import com.carrotsearch.hppc.LongArrayList;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.GeneratedIds;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.SourceBlocks;
@@ -11,6 +12,7 @@ import io.seqstore.common.batch.TableReader.SourceTable;
 import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.ObjectMode;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,11 @@ public final class OperationParser {
     private final ScalarDecoder decoder = new ScalarDecoder();
 
     private long mappingVersion = -1;
+    private boolean estimatesTimestamps;
+
+    // The operation whose values are being indexed.
+    private @Nullable Batch currentBatch;
+    private int currentIndex;
 
     /** Null if the mapping indexes nothing, so that sources need not be read. */
     private @Nullable PathResolver resolver;
@@ -59,6 +66,7 @@ public final class OperationParser {
     // The queued documents are the consecutive rows of the block from firstQueuedRow.
     private @Nullable OpenBlock block;
     private final long[] queuedSeqNos = new long[MAX_QUEUED_COUNT];
+    private final int[] queuedIndices = new int[MAX_QUEUED_COUNT];
     private final long[] queuedMillis = new long[MAX_QUEUED_COUNT];
     private final @Nullable String[] queuedRoutings = new String[MAX_QUEUED_COUNT];
     private final LongArrayList queuedDeletions = new LongArrayList();
@@ -79,6 +87,20 @@ public final class OperationParser {
         seqNos = sink.getLongConsumer(MappedFields.SEQ_NO);
         mappingVersions = sink.getLongConsumer(MappedFields.MAPPING_VERSION);
         routings = new ValueEncoder(MappedFields.ROUTING, sink);
+    }
+
+    /** Gives a line whose {@code @timestamp} has no single reading the most likely one. Precedes the first operation. */
+    public OperationParser withTimestampEstimates(boolean isEnabled) {
+        estimatesTimestamps = isEnabled;
+        return this;
+    }
+
+    /** A generated id has the time of the first write, also after an update or a restore. */
+    private long getWriteTimeMillis() {
+        Batch batch = Objects.requireNonNull(currentBatch);
+        GeneratedIds.ParsedId id =
+                batch.hasGeneratedId(currentIndex) ? null : GeneratedIds.parseId(batch.getId(currentIndex));
+        return (id == null ? batch.getRequestId(currentIndex) : id.requestId()).getTimestampMillis();
     }
 
     /**
@@ -107,8 +129,13 @@ public final class OperationParser {
             flushDocuments();
             applyMapping(batch.getMappingVersion());
         }
+        if (!batch.equals(currentBatch)) {
+            flushDocuments();
+            currentBatch = batch;
+        }
         boolean isQueued = resolver != null && queueRow(resolver, batch, index, selectedCount);
         if (!isQueued) {
+            currentIndex = index;
             types.startOperation(batch.getRequestId(index).getTimestampMillis());
             if (documentParser != null) {
                 if (sourceReader.seek(batch, index).getLength() > maxRowBytes) {
@@ -122,6 +149,7 @@ public final class OperationParser {
             return true;
         }
         queuedSeqNos[queuedCount] = batch.getSeqNo(index);
+        queuedIndices[queuedCount] = index;
         queuedMillis[queuedCount] = batch.getRequestId(index).getTimestampMillis();
         queuedRoutings[queuedCount] = batch.getRouting(index);
         if (++queuedCount == MAX_QUEUED_COUNT || queuedBytes >= MAX_QUEUED_BYTES) {
@@ -135,6 +163,8 @@ public final class OperationParser {
         int index = 0;
         while (block != null && index < queuedCount) {
             types.startOperation(queuedMillis[index]);
+            // The further rows of a run have only values that need no estimate.
+            currentIndex = queuedIndices[index];
             for (int end = index + block.indexer.indexRows(firstQueuedRow + index, queuedCount - index);
                     index < end;
                     index++) {
@@ -155,6 +185,9 @@ public final class OperationParser {
         mappingVersion = version;
         block = null;
         resolver = mapping.getObjectMode("") == ObjectMode.DISABLED ? null : new PathResolver(mapping, types, sink);
+        if (resolver != null && estimatesTimestamps) {
+            resolver.values.enableTimestampEstimates(this::getWriteTimeMillis);
+        }
         documentParser = resolver == null ? null : new DocumentParser(resolver);
     }
 

@@ -8,6 +8,7 @@ import io.seqstore.search.mapping.DateFormat.Leniency;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.IpAddresses;
+import io.seqstore.search.mapping.ZoneNames;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -71,6 +72,7 @@ public final class ValueEncoder {
     private final long maximum;
     private final IsoTimestampParser timestampParser;
     private ColumnConverter.@Nullable Recorder recorder;
+    private ZoneNames zoneNames = ZoneNames.COMMON;
 
     ValueEncoder(FieldMapping field, DocumentSink sink) {
         this(field, sink, Coercion.EXPLICIT);
@@ -138,13 +140,33 @@ public final class ValueEncoder {
                 && Arrays.stream(multiFields).allMatch(multiField -> multiField.collectColumnEncoders(encoders));
     }
 
+    /** Precedes the first value. */
+    void setZoneNames(ZoneNames zoneNames) {
+        this.zoneNames = zoneNames;
+    }
+
+    /**
+     * Passes on the most likely time of a value that {@link #encodeValue} has refused. Returns whether that is as good as read: the common
+     * meaning of its zone abbreviation, which {@code writeTime} confirms.
+     */
+    boolean encodeEstimate(JsonScalar value, Instant writeTime) {
+        String text = value.getText();
+        Instant estimate = field.dateFormat().estimateTime(text, writeTime);
+        if (!encodeInstant(estimate.getEpochSecond(), estimate.getNano())) {
+            encodeInstant(writeTime.getEpochSecond(), writeTime.getNano());
+            return false;
+        }
+        return ZoneNames.isConfirmed(estimate, writeTime)
+                && estimate.equals(field.dateFormat().tryParse(text, ZoneOffset.UTC, false));
+    }
+
     boolean isIndexed() {
         return kind != FieldKind.UNINDEXED;
     }
 
     ColumnConverter.Recorder getRecorder() {
         if (recorder == null) {
-            recorder = new ColumnConverter.Recorder(field, coercion);
+            recorder = new ColumnConverter.Recorder(field, coercion, zoneNames);
         }
         return recorder;
     }
@@ -358,7 +380,7 @@ public final class ValueEncoder {
         if (isoTimestamps && timestampParser.parseTimestamp(value)) {
             return encodeInstant(timestampParser.epochSecond, timestampParser.nanosecond);
         }
-        Instant instant = field.dateFormat().tryParse(value.getText(), ZoneOffset.UTC, false);
+        Instant instant = field.dateFormat().tryParse(value.getText(), ZoneOffset.UTC, false, zoneNames);
         return instant != null && encodeInstant(instant.getEpochSecond(), instant.getNano());
     }
 

@@ -11,9 +11,12 @@ import io.seqstore.search.mapping.KeyedFields;
 import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.NumericStrings;
+import io.seqstore.search.mapping.ZoneNames;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes each scalar to the field that can hold it, reports the others as ignored, and bounds a document's values. */
@@ -48,6 +51,9 @@ final class ValueIndexer {
     /** Null once {@link #remainingValueBytes} includes the part that depends on it. Few documents need that part. */
     private @Nullable IntSupplier sourceLength;
 
+    /** Returns when the current document was written, in epoch milliseconds. Null if the index estimates no timestamps. */
+    private @Nullable LongSupplier writeTimes;
+
     ValueIndexer(DynamicRules rules, TypeSelector types, DocumentSink sink) {
         this.rules = rules;
         this.types = types;
@@ -57,6 +63,17 @@ final class ValueIndexer {
         flattenedPaths = new ValueEncoder(KeyedFields.FLATTENED_PATHS, sink);
         untypedPaths = new ValueEncoder(KeyedFields.UNTYPED_PATHS, sink);
         undecidedObjects = new ValueEncoder(KeyedFields.UNDECIDED_OBJECTS, sink);
+    }
+
+    /** Precedes the first document. */
+    void enableTimestampEstimates(LongSupplier writeTimes) {
+        this.writeTimes = writeTimes;
+    }
+
+    private boolean estimatesValuesOf(ValueEncoder encoder) {
+        return writeTimes != null
+                && encoder.field.isTimestamp()
+                && encoder.field.kind().isDate();
     }
 
     void startDocument(IntSupplier sourceLength) {
@@ -115,6 +132,9 @@ final class ValueIndexer {
                         field,
                         node.role == Role.FLATTENED_KEY ? keyedSink : sink,
                         node.role == Role.EXPLICIT ? Coercion.EXPLICIT : Coercion.DYNAMIC);
+        if (estimatesValuesOf(node.encoder)) {
+            node.encoder.setZoneNames(ZoneNames.UNAMBIGUOUS);
+        }
         node.copyTargets = field.getCopyTargets().toArray(String[]::new);
     }
 
@@ -165,7 +185,13 @@ final class ValueIndexer {
                 || value.type == ScalarType.NULL) {
             return;
         }
-        reportIgnored(node.path);
+        if (encoder == null
+                || !estimatesValuesOf(encoder)
+                || !encoder.encodeEstimate(
+                        value,
+                        Instant.ofEpochMilli(Objects.requireNonNull(writeTimes).getAsLong()))) {
+            reportIgnored(node.path);
+        }
         if (encoder != null) {
             indexMultiFields(encoder, value);
         } else {

@@ -26,7 +26,10 @@ public final class SearchScheduler implements AutoCloseable {
     /** How often a paused job checks whether its task has ended. */
     private static final long PAUSE_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** A job that has run for this long offers its core to other threads, such as those of writes, at each interval. */
+    /**
+     * A job that has used this much CPU time offers its core to other threads, such as those of writes, at each interval. On a busy core
+     * each offer costs it a turn of all runnable threads, so a short job that has merely waited for this long must make none.
+     */
     private static final long YIELD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final long YIELD_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
@@ -217,6 +220,7 @@ public final class SearchScheduler implements AutoCloseable {
         private @Nullable Job successor;
         private long quantumStartNanos;
         private long nextYieldNanos;
+        private boolean isLongRunning;
         private long recordedCpuNanos;
 
         SearchThread(Runnable worker) {
@@ -231,6 +235,7 @@ public final class SearchScheduler implements AutoCloseable {
                 job.thread = this;
                 quantumStartNanos = System.nanoTime();
                 nextYieldNanos = quantumStartNanos + YIELD_DELAY_NANOS;
+                isLongRunning = false;
                 job.command.run();
                 long cpuNanos = THREAD_CLOCKS.getCurrentThreadCpuTime();
                 cpuRecorder.recordCpuTime(job.indexId, cpuNanos - recordedCpuNanos);
@@ -274,14 +279,24 @@ public final class SearchScheduler implements AutoCloseable {
             }
         }
 
-        @Override
         @SuppressWarnings("ThreadPriorityCheck") // Yielding affects only latency.
+        private void yieldIfLongRunning() {
+            long remainingNanos = isLongRunning
+                    ? 0
+                    : YIELD_DELAY_NANOS - (THREAD_CLOCKS.getCurrentThreadCpuTime() - recordedCpuNanos);
+            isLongRunning = remainingNanos <= 0;
+            if (isLongRunning) {
+                Thread.yield();
+            }
+            nextYieldNanos = System.nanoTime() + Math.max(remainingNanos, YIELD_INTERVAL_NANOS);
+        }
+
+        @Override
         public void pauseIfPreempted(long nowNanos) {
             dispatchSuccessor();
             Job job = currentJob;
             if (nowNanos - nextYieldNanos > 0) {
-                Thread.yield();
-                nextYieldNanos = System.nanoTime() + YIELD_INTERVAL_NANOS;
+                yieldIfLongRunning();
             }
             if (job == null || (job.hasSlot() && nowNanos - quantumStartNanos < FairQueue.QUANTUM_NANOS)) {
                 return;

@@ -6,6 +6,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -132,6 +133,7 @@ public final class Rebalancer {
             nodes.forEach(node -> balanceCopies(
                     node,
                     copyLoads.getMin(),
+                    copyLoads.getCount(),
                     Math.max(MIN_ABSOLUTE_LOAD_TOLERANCE, copyLoads.getAverage() * LOAD_TOLERANCE)));
         }
         // While an index is being created, the nodes whose shards start first only appear to have too many primaries.
@@ -194,21 +196,34 @@ public final class Rebalancer {
         return racks.size() < Math.min(rackCount, copyCount) || hostIds.size() < copyCount;
     }
 
-    private void balanceCopies(NodeMetadata source, double minimumLoad, double tolerance) {
+    private void balanceCopies(NodeMetadata source, double minimumLoad, long targetCount, double tolerance) {
         NodeLoad load = getLoad(source.name());
         if (load.copyLoad - tolerance <= minimumLoad || load.relocatingCount > 0) {
             return;
         }
-        for (ShardMetadata shard : listMovableShards(source, _ -> true)) {
-            double targetLoadLimit = load.copyLoad - Math.max(tolerance, HYSTERESIS * computeWeight(shard));
-            if (targetLoadLimit > minimumLoad && load.relocatingCount == 0) {
-                moveCopy(
-                        shard,
-                        source,
-                        target -> getLoad(target.name()).copyLoad < targetLoadLimit
-                                && isHarmlessMove(shard, source, target));
+        List<ShardMetadata> shards = listMovableShards(source, _ -> true);
+        // The shards of one index receive writes at the same time, so a target exceeds its share only if nothing else
+        // can move.
+        for (boolean withinShare : List.of(true, false)) {
+            for (ShardMetadata shard : shards) {
+                double targetLoadLimit = load.copyLoad - Math.max(tolerance, HYSTERESIS * computeWeight(shard));
+                if (targetLoadLimit > minimumLoad && load.relocatingCount == 0) {
+                    moveCopy(
+                            shard,
+                            source,
+                            target -> getLoad(target.name()).copyLoad < targetLoadLimit
+                                    && (!withinShare || isBelowShare(target, shard, targetCount))
+                                    && isHarmlessMove(shard, source, target));
+                }
             }
         }
+    }
+
+    private boolean isBelowShare(NodeMetadata target, ShardMetadata shard, long nodeCount) {
+        IndexMetadata index = metadata.getIndex(shard.shardId().indexId());
+        long indexCopyCount = index.getShardCount() * (1L + index.settings().getReplicaCount());
+        NodePlacement targetPlacement = getPlacement().getPlacement(target.name());
+        return targetPlacement.copyCountsByIndex.getOrDefault(index.indexId(), 0) * nodeCount < indexCopyCount;
     }
 
     private void balancePrimaries(NodeMetadata source) {

@@ -25,6 +25,7 @@ import io.seqstore.controller.protocol.CompressedDelta;
 import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.server.RebalanceScheduler;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -310,6 +311,29 @@ class AllocationTest {
             assertThat(counts.getSum()).isEqualTo(12);
             assertThat(counts.getMax()).isLessThanOrEqualTo(3);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "0, false", "5000, true", "5000, false"})
+    void balancingGivesAnAddedNodeOnlyItsShareOfANewIndex(double writeRate, boolean createdBeforeJoin) {
+        ModelCluster cluster = new ModelCluster(5, 1);
+        IntStream.range(0, 40).forEach(number -> cluster.createIndex("old-" + number, 1));
+        if (createdBeforeJoin) {
+            cluster.createIndex("new", 4);
+        }
+        cluster.applyCommand(cluster.createRegistration("added", "rack-0", "disk", 0));
+        if (!createdBeforeJoin) {
+            cluster.createIndex("new", 4);
+        }
+        cluster.settleShards();
+        long indexId = cluster.getMetadata().getIndex("new").indexId();
+        Map<ShardId, Double> writeRates = new HashMap<>();
+        IntStream.range(0, 4).forEach(number -> writeRates.put(new ShardId(indexId, number), writeRate));
+        cluster.rebalanceShards(writeRates);
+        assertThat(PlacementIndex.of(cluster.getMetadata()).getShardIds("added"))
+                .hasSizeGreaterThanOrEqualTo(15)
+                .filteredOn(shardId -> shardId.indexId() == indexId)
+                .hasSizeBetween(1, 2);
     }
 
     @Test

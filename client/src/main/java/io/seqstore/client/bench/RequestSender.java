@@ -158,7 +158,9 @@ final class RequestSender {
             ledger.recordFailure(
                     outcome == RequestOutcome.UNREACHABLE
                             ? ledger.unreachableDocumentCount
-                            : ledger.failedDocumentCount,
+                            : failure == null && response.status() == 429
+                                    ? ledger.rejectedDocumentCount
+                                    : ledger.failedDocumentCount,
                     documentCount,
                     failure == null ? response.describeError() : String.valueOf(failure.getCause()));
             return Optional.empty();
@@ -174,10 +176,10 @@ final class RequestSender {
         CompletableFuture<ClientResponse> attempt = endpoint.startRequest(method, path, content, gzip, timeout);
         return attempt.handle((response, failure) -> {
                     boolean rejected = failure == null && response.status() == 429;
+                    context.ledger().rejectedRequestCount.add(rejected ? 1 : 0);
                     if (lastAttempt || !(rejected || failure instanceof ConnectException)) {
                         return attempt;
                     }
-                    context.ledger().rejectedRequestCount.add(rejected ? 1 : 0);
                     long delayMillis =
                             rejected ? Math.min(500, 20L * attemptNumber) : Math.min(100, attemptNumber - 1L);
                     return CompletableFuture.completedFuture(attemptNumber + 1)

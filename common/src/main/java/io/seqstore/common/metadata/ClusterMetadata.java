@@ -215,7 +215,12 @@ public final class ClusterMetadata {
 
     /** Returns the shards that have an assigned copy on the node, in id order. */
     public List<ShardMetadata> getShardsOfNode(String nodeName) {
-        return assignments.getShardIds(nodeName).stream().map(this::getShard).toList();
+        return streamShardsOfNode(nodeName).toList();
+    }
+
+    /** As {@link #getShardsOfNode}, for a caller that may need only the first ones. */
+    public Stream<ShardMetadata> streamShardsOfNode(String nodeName) {
+        return assignments.getShardIds(nodeName).stream().map(this::getShard);
     }
 
     /** Returns the shards of {@code index} by shard number. */

@@ -25,12 +25,14 @@ public final class NodeReadiness {
         if (node == null || node.isAtFloodStage() || node.diskState() == DiskState.FAILED) {
             return null;
         }
+        if (metadata.streamShardsOfNode(nodeName)
+                .anyMatch(shard -> nodeName.equals(shard.primaryNode()) && metadata.hasStartedPrimary(shard))) {
+            return null;
+        }
         boolean catchingUp = false;
         for (ShardMetadata shard : metadata.getShardsOfNode(nodeName)) {
             AssignedCopy copy = shard.findAssignedCopy(nodeName);
-            if (nodeName.equals(shard.primaryNode()) && metadata.hasStartedPrimary(shard)) {
-                return null;
-            } else if (copy != null && !catchingUp && isCatchingUp(metadata, shard, copy)) {
+            if (copy != null && !catchingUp && isCatchingUp(metadata, shard, copy)) {
                 long sinceMillis = Math.max(node.stateSinceMillis(), copy.outOfSyncSinceMillis());
                 catchingUp = node.linksImpaired() || Math.abs(wallClockMillis - sinceMillis) < MAX_CATCH_UP_MILLIS;
             }

@@ -4,8 +4,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Turns a node's estimated backlog, as a fraction of its limit, into the pressure that slows writes. A proportional term
- * enforces the limit. An integral term paces sustained writes so that searches wait for far less than the limit.
+ * Turns a node's estimated backlog, as a fraction of its limit, into the pressure that slows writes. The backlog itself
+ * enforces the limit. A proportional-integral controller paces sustained writes so that searches wait for far less than the limit.
  * Updated by one thread, once per tick.
  */
 final class BacklogController {
@@ -13,10 +13,14 @@ final class BacklogController {
     private static final double MAX_INCREASE = 0.2;
 
     private static final double TARGET_RATIO = 0.28;
-    private static final double INTEGRAL_GAIN = 0.1;
 
-    /** The pressure above which writes are delayed. Pacing stays below 1, at which they stop. */
-    private static final double MIN_PACING_PRESSURE = 0.5;
+    /** The rate of writes halves with every 0.033 of pressure, so higher gains oscillate. See journal/926-pacing-by-rate.md. */
+    private static final double INTEGRAL_GAIN = 0.04;
+
+    private static final double PROPORTIONAL_GAIN = 0.25;
+
+    /** Below this pressure the permitted rate exceeds what one shard loop writes. Pacing stays below 1, at which they stop. */
+    private static final double MIN_PACING_PRESSURE = 0.65;
 
     private static final double MAX_PACING_PRESSURE = 0.98;
 
@@ -33,7 +37,8 @@ final class BacklogController {
         ratio = Math.min(estimatedRatio, ratio + MAX_INCREASE);
         double error = (paced ? Math.min(1, ratio) : 0) - TARGET_RATIO;
         integral = Math.clamp(integral + INTEGRAL_GAIN * error, 0, MAX_PACING_PRESSURE - MIN_PACING_PRESSURE);
-        pressure = integral > 0 ? Math.max(ratio, MIN_PACING_PRESSURE + integral) : ratio;
+        double pacing = Math.min(MAX_PACING_PRESSURE, MIN_PACING_PRESSURE + integral + PROPORTIONAL_GAIN * error);
+        pressure = integral > 0 ? Math.max(ratio, pacing) : ratio;
     }
 
     void recordOverdueNanos(Map<Long, Long> nanosByIndexId) {

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Chooses the shard of one index for a batch of generated ids. Shards take turns that are long enough to fill a segment.
  * The smallest local primary, which saves a network hop, takes the turn of a remote shard unless that one is behind, so
  * shards stay evenly filled even if all clients use one node. A busy shard gets a concurrent turn beside it, and a stalled
- * one loses its turn. Thread-safe. See journal/541-turns-of-generated-ids.md.
+ * one loses its turn, and new turns avoid {@link BusyNodes}. Thread-safe.
+ * See journal/541-turns-of-generated-ids.md.
  */
 final class ShardSelector {
     static final int MAX_TURN_OPERATIONS = 200_000;
@@ -47,6 +49,14 @@ final class ShardSelector {
     /** A shard with this many pending requests of this coordinator is busy. */
     private static final int BUSY_REQUEST_COUNT = 8;
 
+    private static final long LOAD_CHECK_INTERVAL_MILLIS = 1_000;
+
+    /** At each check, one in this many turns leaves a starved primary. If all coordinators left at once, it would fall idle. */
+    private static final int ENDED_TURN_DIVISOR = 3;
+
+    /** A smaller index causes no lasting load, and is filled evenly instead. */
+    private static final long MIN_STEERED_OPERATIONS = 100_000;
+
     private final Environment environment;
     private final long indexId;
     private final ShardLoad[] loads;
@@ -59,6 +69,9 @@ final class ShardSelector {
 
     private int scheduleIndex;
 
+    private BusyNodes busyNodes = BusyNodes.NONE;
+    private long nextLoadCheckMillis = Long.MIN_VALUE;
+
     /**
      * @param isSilent tests a node name
      * @param localOperationCounts returns the size of this node's copy of a shard, or 0 if it has none
@@ -66,6 +79,7 @@ final class ShardSelector {
     record Environment(
             String localNodeName,
             Predicate<String> isSilent,
+            Supplier<BusyNodes> busyNodes,
             ToLongFunction<ShardMetadata> localOperationCounts,
             RandomGenerator random) {}
 
@@ -117,6 +131,9 @@ final class ShardSelector {
 
     /** Returns a shard that is healthy and not stalled, and counts {@code operationCount} toward its turn, or returns -1. */
     synchronized int findAvailableShard(ClusterMetadata metadata, long operationCount, long nowMillis) {
+        if (nowMillis >= nextLoadCheckMillis) {
+            checkLoad(metadata, nowMillis);
+        }
         Turn turn = findOpenTurn(metadata, nowMillis);
         if (turn == null) {
             turn = startTurn(metadata, nowMillis);
@@ -131,6 +148,25 @@ final class ShardSelector {
         }
         turn.routedOperations += operationCount;
         return turn.shardNumber;
+    }
+
+    private void checkLoad(ClusterMetadata metadata, long nowMillis) {
+        nextLoadCheckMillis = nowMillis + LOAD_CHECK_INTERVAL_MILLIS;
+        long operationCount =
+                Arrays.stream(loads).mapToLong(ShardLoad::getOperationCount).sum();
+        busyNodes = operationCount < MIN_STEERED_OPERATIONS
+                ? BusyNodes.NONE
+                : environment.busyNodes().get();
+        if (busyNodes.starvedNodes().isEmpty()) {
+            return;
+        }
+        turns.removeIf(turn -> {
+            ShardMetadata shard = metadata.findShard(new ShardId(indexId, turn.shardNumber));
+            return shard != null
+                    && busyNodes.hasStarvedPrimary(shard)
+                    && environment.random().nextInt(ENDED_TURN_DIVISOR) == 0
+                    && !findCandidates(metadata, nowMillis).stream().allMatch(busyNodes::hasStarvedPrimary);
+        });
     }
 
     /** Removes the turns that are over, up to the first whose shard is not busy, and returns that one. */
@@ -224,7 +260,7 @@ final class ShardSelector {
 
     /**
      * Returns the available shards without a turn, in scheduled order. Any remote node of a stalled shard can be the cause,
-     * so only the shards with the fewest such nodes are returned.
+     * so only the shards with the fewest such nodes are returned, and of those the ones that depend least on busy nodes.
      */
     private List<ShardMetadata> findCandidates(ClusterMetadata metadata, long nowMillis) {
         Set<String> suspectNodes = findSuspectNodes(metadata, nowMillis);
@@ -232,6 +268,7 @@ final class ShardSelector {
         turns.forEach(turn -> shardsWithTurn.add(turn.shardNumber));
         List<ShardMetadata> candidates = new ArrayList<>();
         int minSuspectCount = Integer.MAX_VALUE;
+        int minBusyWeight = Integer.MAX_VALUE;
         for (int offset = 0; offset < loads.length; offset++) {
             Integer shardNumber = schedule.get((scheduleIndex + offset) % loads.length);
             ShardMetadata shard = shardsWithTurn.contains(shardNumber)
@@ -244,11 +281,13 @@ final class ShardSelector {
             for (InSyncCopy copy : shard.inSyncCopies()) {
                 suspectCount += suspectNodes.contains(copy.nodeName()) ? 1 : 0;
             }
-            if (suspectCount < minSuspectCount) {
+            int busyWeight = busyNodes.computeWeight(shard);
+            if (suspectCount < minSuspectCount || (suspectCount == minSuspectCount && busyWeight < minBusyWeight)) {
+                minBusyWeight = busyWeight;
                 minSuspectCount = suspectCount;
                 candidates.clear();
             }
-            if (suspectCount == minSuspectCount) {
+            if (suspectCount == minSuspectCount && busyWeight == minBusyWeight) {
                 candidates.add(shard);
             }
         }

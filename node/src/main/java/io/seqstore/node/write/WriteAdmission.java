@@ -12,7 +12,6 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.node.shard.ShardLoops;
-import io.seqstore.node.shard.health.NodePressure;
 import io.seqstore.node.shard.health.PressureMonitor;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.retry.AttemptResult;
@@ -25,8 +24,13 @@ final class WriteAdmission {
     private static final int ITEM_OVERHEAD_BYTES = 64;
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
-    /** The delay at a full indexing backlog. It grows with the square of the backlog above the delay threshold. */
-    private static final long MAX_DELAY_MILLIS = 400;
+    /** What indexing an item costs besides its source. */
+    private static final int ITEM_COST_BYTES = 256;
+
+    /** A write that starts later than this shows that the node is loaded, for {@link #LOAD_HOLD_MILLIS}. */
+    private static final long LOADED_WAIT_MILLIS = 250;
+
+    private static final long LOAD_HOLD_MILLIS = 2_000;
 
     /** How often a write checks whether the copies at the flood stage have left the in-sync set. */
     private static final long FLOOD_STAGE_POLL_MILLIS = 50;
@@ -38,11 +42,13 @@ final class WriteAdmission {
 
     private final List<InFlightLimiter> limitersByLoop;
     private final List<WriteRateLimiter> rateLimitersByLoop;
+    private final List<BacklogPacer> pacersByLoop;
     private final ShardLoops loops;
     private final PressureMonitor pressure;
     private final BacklogCharges charges;
     private final WriteMetrics metrics;
     private final AdmissionBudget budget;
+    private volatile long loadEndMillis = Long.MIN_VALUE;
 
     WriteAdmission(
             ShardLoops loops,
@@ -56,6 +62,9 @@ final class WriteAdmission {
                 .toList();
         rateLimitersByLoop =
                 loops.getLoops().stream().map(WriteAdmission::createRateLimiter).toList();
+        pacersByLoop = loops.getLoops().stream()
+                .map(loop -> createPacer(loop, pressure))
+                .toList();
         this.pressure = pressure;
         this.charges = charges;
         this.metrics = metrics;
@@ -75,6 +84,18 @@ final class WriteAdmission {
             long timeoutMillis,
             Consumer<AttemptResult> onResult) {
         new PendingAttempt(shardId, request, attempt, timeoutMillis / 2, onResult).reserveMemory();
+    }
+
+    /** Returns whether a write has recently queued on one of this node's primaries. Any thread may call this. */
+    boolean hasQueuedWrites() {
+        return ShardLoop.getMonotonicMillis() < loadEndMillis;
+    }
+
+    private static BacklogPacer createPacer(ShardLoop loop, PressureMonitor pressure) {
+        BacklogPacer pacer =
+                new BacklogPacer(nodeName -> pressure.getNodePressure(nodeName).backlogPercent());
+        loop.addPoller(() -> pacer.advanceFlows(ShardLoop.getMonotonicMillis()), pacer::hasWaitingWrites);
+        return pacer;
     }
 
     private static InFlightLimiter createLimiter(ShardLoop loop, PressureMonitor pressure) {
@@ -113,16 +134,7 @@ final class WriteAdmission {
         return updateCount;
     }
 
-    private static long computeDelayMillis(int backlogPercent) {
-        double excess = Math.clamp(
-                (backlogPercent - NodePressure.DELAY_THRESHOLD_PERCENT)
-                        / (100.0 - NodePressure.DELAY_THRESHOLD_PERCENT),
-                0,
-                1);
-        return (long) (MAX_DELAY_MILLIS * excess * excess);
-    }
-
-    private final class PendingAttempt implements InFlightLimiter.Write {
+    private final class PendingAttempt implements InFlightLimiter.Write, BacklogPacer.Write {
         private final ShardId shardId;
         private final WriteRequest request;
         private final WriteAttempt attempt;
@@ -133,7 +145,6 @@ final class WriteAdmission {
         private final long memoryBytes;
         private final long inFlightBytes;
         private final long arrivalMillis = ShardLoop.getMonotonicMillis();
-        private boolean delayed;
 
         PendingAttempt(
                 ShardId shardId,
@@ -187,9 +198,6 @@ final class WriteAdmission {
 
         private void checkPressure() {
             PressureMonitor.FloodStageBlock block = pressure.findFloodStageBlock(shardId);
-            int backlogPercent = pressure.getShardPressure(shardId).backlogPercent();
-            long delayMillis =
-                    hasPriority() || (delayed && backlogPercent < 100) ? 0 : computeDelayMillis(backlogPercent);
             if (block != null
                     && block.temporary()
                     && ShardLoop.getMonotonicMillis() + FLOOD_STAGE_POLL_MILLIS < getDeadlineMillis()) {
@@ -198,18 +206,46 @@ final class WriteAdmission {
                 rejectAttempt(
                         WriteMetrics.Rejection.FLOOD_STAGE,
                         new StoreException(429, "cluster_block_exception", block.reason()));
-            } else if (delayMillis == 0 || charges.isExempt(shardId, backlogPercent)) {
-                limiter.submitWrite(this);
-            } else if (ShardLoop.getMonotonicMillis() + delayMillis < getDeadlineMillis()) {
-                delayed = true;
-                metrics.recordDelay(delayMillis);
-                loop.scheduleTask(this::checkPressure, delayMillis);
             } else {
-                rejectAttempt(
-                        WriteMetrics.Rejection.INDEXING_BACKLOG,
-                        StoreException.ofOverload("a node of shard " + shardId + " has an indexing backlog of "
-                                + backlogPercent + "% of its limit, or maps too many files; retry later"));
+                startPacing();
             }
+        }
+
+        private void startPacing() {
+            String nodeName = hasPriority() ? null : pressure.findMostBackloggedNode(shardId);
+            if (nodeName == null) {
+                limiter.submitWrite(this);
+            } else {
+                pacersByLoop
+                        .get(loops.getLoopIndex(shardId))
+                        .submitWrite(shardId.indexId(), nodeName, this, ShardLoop.getMonotonicMillis());
+            }
+        }
+
+        @Override
+        public long getCostBytes() {
+            return (long) ITEM_COST_BYTES * request.getItemCount()
+                    + request.getSources().getRawBytes();
+        }
+
+        @Override
+        public boolean isExempt(int backlogPercent) {
+            return charges.isExempt(shardId, backlogPercent);
+        }
+
+        @Override
+        public void endPacing(long delayMillis) {
+            metrics.recordDelay(delayMillis);
+            limiter.submitWrite(this);
+        }
+
+        @Override
+        public void rejectForBacklog(String nodeName, int backlogPercent) {
+            rejectAttempt(
+                    WriteMetrics.Rejection.INDEXING_BACKLOG,
+                    StoreException.ofOverload(
+                            "node [" + nodeName + "] of shard " + shardId + " has an indexing backlog of "
+                                    + backlogPercent + "% of its limit, or maps too many files; retry later"));
         }
 
         @Override
@@ -235,6 +271,10 @@ final class WriteAdmission {
 
         @Override
         public void start() {
+            long nowMillis = ShardLoop.getMonotonicMillis();
+            if (nowMillis - arrivalMillis > LOADED_WAIT_MILLIS) {
+                loadEndMillis = nowMillis + LOAD_HOLD_MILLIS;
+            }
             ShardHost host;
             try {
                 host = loop.getHost();

@@ -11,13 +11,14 @@ import java.util.stream.IntStream;
 
 /** The counters of the write path. Thread-safe. */
 final class WriteMetrics {
-    /** Why a primary refused a shard request. */
+    /** Why a primary refused a shard request, or a coordinator a whole request. */
     enum Rejection {
         MEMORY,
         QUEUE_TIMEOUT,
         INDEXING_BACKLOG,
         FLOOD_STAGE,
-        RATE_LIMIT
+        RATE_LIMIT,
+        COORDINATOR_QUEUE
     }
 
     private final Counter acknowledgedItems;
@@ -42,7 +43,7 @@ final class WriteMetrics {
                         "Time that this node's primaries delayed shard requests for an indexing backlog")
                 .register(registry);
         rejections = createCounter(
-                        "write_rejections", "Shard requests that this node's primaries refused with status 429")
+                        "write_rejections", "Shard requests and unparsed writes that this node refused with status 429")
                 .labelNames("reason")
                 .register(registry);
         for (Rejection rejection : Rejection.values()) {

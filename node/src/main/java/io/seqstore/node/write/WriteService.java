@@ -32,6 +32,8 @@ public final class WriteService {
 
     private final Peers peers;
     private final ShardLoops loops;
+    private final PressureMonitor pressure;
+    private final WriteAdmission admission;
     private final WriteMetrics metrics;
     private final List<ShardWriter> writers;
     private final ShardSelector.Environment selectorEnvironment;
@@ -47,16 +49,17 @@ public final class WriteService {
             PrometheusRegistry registry) {
         this.peers = peers;
         this.loops = loops;
+        this.pressure = pressure;
         metrics = new WriteMetrics(registry);
         selectorEnvironment = new ShardSelector.Environment(
                 peers.getLocalNodeName(),
                 peers::isSilent,
+                this::findBusyNodes,
                 shard -> estimateOperationCount(copies, shard),
                 new Random());
-        PrimaryClient primaries = new PrimaryClient(
-                peers,
-                new WriteAdmission(
-                        loops, pressure, charges, metrics, Runtime.getRuntime().maxMemory() / 16));
+        admission = new WriteAdmission(
+                loops, pressure, charges, metrics, Runtime.getRuntime().maxMemory() / 16);
+        PrimaryClient primaries = new PrimaryClient(peers, admission);
         writers = loops.getLoops().stream()
                 .map(loop -> new ShardWriter(loop, createRunner(loop, primaries, ArchivedWrites.of(archives)), metrics))
                 .toList();
@@ -108,6 +111,16 @@ public final class WriteService {
         metrics.recordRefusedItems(1);
     }
 
+    /** Counts a request that was refused unparsed, because it had queued for too long. */
+    public void recordUnparsedRefusal() {
+        metrics.recordRejection(WriteMetrics.Rejection.COORDINATOR_QUEUE);
+    }
+
+    /** Returns whether this node or a replication peer shows load, which tells overload from a fault. It does not block. */
+    public boolean isClusterLoaded() {
+        return admission.hasQueuedWrites() || pressure.hasLoadedNode();
+    }
+
     /** Releases the state of deleted indices. */
     public void applyMetadata(ClusterMetadata metadata, MetadataDelta delta) {
         if (!delta.deletedIndexIds().isEmpty()) {
@@ -120,6 +133,12 @@ public final class WriteService {
                 new ShardRequestRunner(loop, peers::getMetadata, primaries, archivedWrites, metrics);
         loop.addPoller(runner::advanceRetries, runner::hasPendingRequests);
         return runner;
+    }
+
+    private BusyNodes findBusyNodes() {
+        return pressure.hasLoadedNode()
+                ? BusyNodes.findIn(peers.getMetadata(), pressure::getNodePressure)
+                : BusyNodes.NONE;
     }
 
     private static long estimateOperationCount(LocalCopies copies, ShardMetadata shard) {

@@ -11,8 +11,8 @@ class BacklogControllerTest {
     @Test
     void pacesASustainedBacklogAndReleasesGradually() {
         assertThat(recordEstimates(100, 0.45, true)).isStrictlyBetween(0.9, 1.0);
-        assertThat(recordEstimates(1, 0, true)).isGreaterThan(0.9);
-        assertThat(recordEstimates(20, 0, true)).isZero();
+        assertThat(recordEstimates(1, 0, true)).isGreaterThan(0.85);
+        assertThat(recordEstimates(30, 0, true)).isZero();
     }
 
     @Test

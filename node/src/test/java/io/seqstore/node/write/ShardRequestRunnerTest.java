@@ -32,7 +32,8 @@ class ShardRequestRunnerTest {
 
     private ClusterMetadata metadata = TestClusters.createMetadata(2, 2);
     private final ShardSelector selector = new ShardSelector(
-            new ShardSelector.Environment("coordinator", _ -> false, _ -> 0, new Random(1)), metadata.getIndex("logs"));
+            new ShardSelector.Environment("coordinator", _ -> false, () -> BusyNodes.NONE, _ -> 0, new Random(1)),
+            metadata.getIndex("logs"));
     private final List<SentAttempt> attempts = new ArrayList<>();
     private final List<ShardResponse> responses = new ArrayList<>();
     private final List<CompletableFuture<Evidence>> archiveReads = new ArrayList<>();

@@ -1,17 +1,22 @@
 package io.seqstore.node.write;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.node.shard.health.NodePressure;
+import io.seqstore.replication.health.NodeLoad;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +29,7 @@ class ShardSelectorTest {
     private ClusterMetadata metadata;
     private List<ShardSelector> selectors;
     private long[] operationCounts;
+    private ToIntFunction<String> waitingThreadPercents = _ -> 0;
 
     @ParameterizedTest
     @CsvSource({"3, 45, 3", "3, 45, 1", "3, 3, 1", "40, 40, 40", "40, 40, 10", "40, 5, 40"})
@@ -39,6 +45,46 @@ class ShardSelectorTest {
     @Test
     void fillsASmallIndexEvenlyFromOneNodeWithAnySchedule() {
         IntStream.range(0, 2_000).forEach(_ -> fillSmallIndex());
+    }
+
+    @Test
+    void leavesAStarvedNodeAndStartsNoTurnOnABusyOne() {
+        createIndex(20, 60);
+        writeBulks(2_000, 1);
+        String starvedNode = requireNonNull(getShard(selectShard(0, 1)).primaryNode());
+        String busyNode = starvedNode.equals("node-7") ? "node-8" : "node-7";
+        waitingThreadPercents = name -> name.equals(starvedNode) ? 300 : name.equals(busyNode) ? 180 : 0;
+
+        IntStream.rangeClosed(1, 30).forEach(second -> selectShard(1_000L * second, 1));
+        for (int count = 0; count < 1_000; count++) {
+            ShardMetadata shard = getShard(selectShard(30_000, 1_000));
+            assertThat(shard.inSyncCopies()).noneMatch(copy -> copy.nodeName().equals(starvedNode));
+            assertThat(shard.primaryNode()).isNotEqualTo(busyNode);
+        }
+    }
+
+    @Test
+    void keepsItsTurnIfAllNodesAreShortOfProcessorTime() {
+        createIndex(20, 60);
+        writeBulks(2_000, 1);
+        int shardNumber = selectShard(0, 1);
+        waitingThreadPercents = name -> name.equals(getShard(shardNumber).primaryNode()) ? 400 : 300;
+
+        assertThat(IntStream.rangeClosed(1, 30).map(second -> selectShard(1_000L * second, 1)))
+                .containsOnly(shardNumber);
+    }
+
+    private NodePressure getPressure(String nodeName) {
+        return new NodePressure(0, null, NodeLoad.NONE, waitingThreadPercents.applyAsInt(nodeName));
+    }
+
+    private int selectShard(long nowMillis, int itemCount) {
+        return selectors.getFirst().selectShard(metadata, itemCount, 500, nowMillis);
+    }
+
+    private ShardMetadata getShard(int shardNumber) {
+        return requireNonNull(
+                metadata.findShard(new ShardId(metadata.getIndex("logs").indexId(), shardNumber)));
     }
 
     private void fillSmallIndex() {
@@ -174,7 +220,11 @@ class ShardSelectorTest {
                 .mapToObj(nodeIndex -> metadata.getNode("node-" + nodeIndex))
                 .map(node -> new ShardSelector(
                         new ShardSelector.Environment(
-                                node.name(), _ -> false, shard -> getLocalOperationCount(node, shard), random),
+                                node.name(),
+                                _ -> false,
+                                () -> BusyNodes.findIn(metadata, this::getPressure),
+                                shard -> getLocalOperationCount(node, shard),
+                                random),
                         index))
                 .toList();
     }

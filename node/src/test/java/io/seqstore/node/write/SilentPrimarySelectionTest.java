@@ -33,7 +33,9 @@ class SilentPrimarySelectionTest {
             IndexSettings.parse(Map.of("number_of_shards", "3", "number_of_replicas", "0")),
             List.of(new MappingVersion("{}", 1000)));
     private final ShardSelector selector = new ShardSelector(
-            new ShardSelector.Environment("coordinator", silentNodes::contains, _ -> 0, new Random(1)), index);
+            new ShardSelector.Environment(
+                    "coordinator", silentNodes::contains, () -> BusyNodes.NONE, _ -> 0, new Random(1)),
+            index);
 
     @Test
     void generatedIdsAvoidASilentPrimaryWhileAnotherAnswers() {

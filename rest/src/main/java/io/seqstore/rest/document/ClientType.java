@@ -56,11 +56,23 @@ enum ClientType {
         return userAgent != null && userAgent.startsWith("syslog-ng") ? SYSLOG_NG : STANDARD;
     }
 
+    /** As {@link #identifySender}, from the start of a bulk that is not parsed yet. A sender that pins its index is never held. */
+    static ClientType identifyUnparsedSender(RestRequest request) {
+        if (PinnedIndex.parseParameters(request) != null) {
+            return STANDARD;
+        }
+        ClientType clientType = identifySender(request, /* hasAttemptCount= */ true);
+        return clientType != WINSTON
+                        || request.getBody().getStart().lines().limit(1).anyMatch(line -> line.contains("\"attempts\""))
+                ? clientType
+                : STANDARD;
+    }
+
     /** Returns for how long the node resends refused items. */
     Duration getHoldTimeout(RestRequest request) {
         return switch (this) {
             case STANDARD -> Duration.ZERO;
-            case WINSTON -> HOLD_TIMEOUT;
+            case WINSTON -> HOLD_TIMEOUT.minus(request.getWaitTime());
             case JAVASCRIPT_BULK_HELPER, JAVA -> request.getRemainingTimeout(HOLD_TIMEOUT);
             case SYSLOG_NG, OTLP -> request.getRemainingTimeout(SHORT_HOLD_TIMEOUT);
         };

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Holds a bulk while {@code next} fails with status 503, because the node has not joined its cluster or cannot confirm credentials.
- * It applies to the clients that would discard the request. The body is not yet buffered.
+ * It applies to the clients that would discard the request. The body is not yet buffered. Such a bulk also waits for request memory.
  */
 public record HeldBulkFilter(RequestFilter next) implements RequestFilter {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -20,7 +20,11 @@ public record HeldBulkFilter(RequestFilter next) implements RequestFilter {
     @Override
     public CompletableFuture<Authorizer> authenticate(RestRequest request, Privilege privilege) {
         CompletableFuture<Authorizer> result = next.authenticate(request, privilege);
-        if (result.state() == Future.State.SUCCESS || !request.getPath().endsWith("/_bulk")) {
+        if (!request.getPath().endsWith("/_bulk")) {
+            return result;
+        }
+        request.setMemoryWaitPolicy(HeldBulkFilter::startMemoryWait);
+        if (result.state() == Future.State.SUCCESS) {
             return result;
         }
         ClientType clientType = ClientType.identifySender(request, /* hasAttemptCount= */ false);
@@ -29,6 +33,16 @@ public record HeldBulkFilter(RequestFilter next) implements RequestFilter {
         }
         request.setInterimStatus(clientType.getInterimStatus());
         return retryWhileUnavailable(request, privilege, result, System.nanoTime(), clientType.getHoldTimeout(request));
+    }
+
+    /** The other held clients resend a refused request. */
+    private static Duration startMemoryWait(RestRequest request) {
+        ClientType clientType = ClientType.identifyUnparsedSender(request);
+        if (clientType.getInterimStatus() == null) {
+            return Duration.ZERO;
+        }
+        request.setInterimStatus(clientType.getInterimStatus());
+        return clientType.getHoldTimeout(request);
     }
 
     private CompletableFuture<Authorizer> retryWhileUnavailable(

@@ -24,9 +24,6 @@ import java.util.function.Supplier;
 
 /** {@code _bulk}, OTLP logs, and the single-document writes, each of which is a bulk of one item. */
 public final class WriteEndpoints {
-    /** Up to this size, parsing and compressing on the event loop costs less than changing threads. */
-    private static final int MAX_INLINE_BYTES = 16 * 1024;
-
     /** A successful response of this size renders in about 0.1 ms. The body bounds the text that errors quote. */
     private static final int MAX_INLINE_RENDER_ITEMS = 1024;
 
@@ -34,6 +31,7 @@ public final class WriteEndpoints {
 
     private final RequestWriter.Services services;
     private final FairWorkers workers;
+    private final WriteScheduler scheduler;
     private final int maxDocumentBytes;
     private final Runnable bulkListener;
 
@@ -51,6 +49,7 @@ public final class WriteEndpoints {
         services = new RequestWriter.Services(
                 catalog, writeService, getService, refresher, workers, pipelineWorkers, geoIpDatabases);
         this.workers = workers;
+        scheduler = new WriteScheduler(workers, writeService::isClusterLoaded, writeService::recordUnparsedRefusal);
         this.maxDocumentBytes = maxDocumentBytes;
         this.bulkListener = bulkListener;
     }
@@ -99,26 +98,50 @@ public final class WriteEndpoints {
     private CompletableFuture<RestResponse> writeBulk(RestRequest request) {
         bulkListener.run();
         long startNanos = System.nanoTime();
+        return scheduler.scheduleWrite(
+                request, ClientType.identifyUnparsedSender(request), () -> parseAndWriteBulk(request, startNanos));
+    }
+
+    private record ParsedBulk(BulkParser parser, WriteItems firstSlice, RequestWriter writer) {}
+
+    private CompletableFuture<RestResponse> parseAndWriteBulk(RestRequest request, long startNanos) {
+        return request.callWithMemory(() -> parseBulk(request), workers).thenCompose(bulk -> {
+            ClientType clientType = ClientType.identifySender(request, bulk.parser.hasAttemptCount());
+            WriteResponse.Summary summary = new WriteResponse.Summary(clientType);
+            bulk.writer.holdRequestFor(clientType);
+            return bulk.parser.hasNextSlice()
+                    ? new SlicedBulk(
+                                    bulk.parser,
+                                    bulk.writer,
+                                    summary,
+                                    request.getBody(),
+                                    workers.createExecutor(request))
+                            .writeSlices(bulk.firstSlice, startNanos)
+                    : writeItems(
+                            request,
+                            bulk.writer,
+                            bulk.firstSlice,
+                            response -> response.renderBulkResults(summary, startNanos));
+        });
+    }
+
+    /** Reserves all memory that the bulk needs. */
+    private ParsedBulk parseBulk(RestRequest request) {
         RequestWriter writer = new RequestWriter(services, request, /* isBulk= */ true);
         BulkParser parser = new BulkParser(request.getBody(), request::getParameter, maxDocumentBytes);
-        return parseItems(request, parser::parseFirstSlice, items -> {
-            ClientType clientType = ClientType.identifySender(request, parser.hasAttemptCount());
-            WriteResponse.Summary summary = new WriteResponse.Summary(clientType);
-            writer.holdRequestFor(clientType);
-            writer.reserveShardRequests(parser.hasNextSlice());
-            return parser.hasNextSlice()
-                    ? new SlicedBulk(parser, writer, summary, request.getBody(), workers.createExecutor(request))
-                            .writeSlices(items, startNanos)
-                    : writeItems(request, writer, items, response -> response.renderBulkResults(summary, startNanos));
-        });
+        WriteItems items = parseItems(parser::parseFirstSlice);
+        writer.reserveShardRequests(parser.hasNextSlice());
+        return new ParsedBulk(parser, items, writer);
     }
 
     private CompletableFuture<RestResponse> writeOtlpLogs(RestRequest request) {
         bulkListener.run();
-        return parseItems(
+        return scheduler.scheduleWrite(
                 request,
-                () -> new OtlpExport(services, request, workers.createExecutor(request), maxDocumentBytes),
-                OtlpExport::writeRecords);
+                ClientType.OTLP,
+                () -> parseItems(() ->
+                                new OtlpExport(services, request, workers.createExecutor(request), maxDocumentBytes))
+                        .writeRecords());
     }
 
     private CompletableFuture<RestResponse> indexDocument(RestRequest request) {
@@ -128,8 +151,9 @@ public final class WriteEndpoints {
     }
 
     private CompletableFuture<RestResponse> writeDocument(RestRequest request, WriteAction action) {
-        RequestWriter writer = new RequestWriter(services, request, /* isBulk= */ false);
-        return parseItems(request, () -> parseDocument(request, action), items -> {
+        return scheduler.scheduleWrite(request, ClientType.STANDARD, () -> {
+            RequestWriter writer = new RequestWriter(services, request, /* isBulk= */ false);
+            WriteItems items = parseItems(() -> parseDocument(request, action));
             writer.reserveShardRequests(/* isSliced= */ false);
             return writeItems(request, writer, items, WriteResponse::renderSingleResult);
         });
@@ -150,21 +174,15 @@ public final class WriteEndpoints {
         return items;
     }
 
-    private <T> CompletableFuture<RestResponse> parseItems(
-            RestRequest request, Supplier<T> parser, Function<T, CompletableFuture<RestResponse>> continuation) {
-        return CompletableFuture.completedFuture(parser)
-                .thenComposeAsync(
-                        pendingParser -> {
-                            T items;
-                            try {
-                                items = pendingParser.get();
-                            } catch (StoreException e) {
-                                services.writeService().recordMalformedRequest();
-                                throw e;
-                            }
-                            return continuation.apply(items);
-                        },
-                        selectExecutor(request));
+    private <T> T parseItems(Supplier<T> parser) {
+        try {
+            return parser.get();
+        } catch (StoreException e) {
+            if (e.getStatus() != 429) {
+                services.writeService().recordMalformedRequest();
+            }
+            throw e;
+        }
     }
 
     private CompletableFuture<RestResponse> writeItems(
@@ -183,9 +201,5 @@ public final class WriteEndpoints {
         boolean isSmall = results.getItemCount() <= MAX_INLINE_RENDER_ITEMS
                 && (request.getBody().getLength() <= MAX_INLINE_RENDER_BODY_BYTES || !results.hasFailures());
         return isSmall ? request.getEventLoop() : services.workers();
-    }
-
-    private Executor selectExecutor(RestRequest request) {
-        return request.getBody().getLength() <= MAX_INLINE_BYTES ? Runnable::run : workers.createExecutor(request);
     }
 }

@@ -1,7 +1,5 @@
 package io.seqstore.rest.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class FairWorkers implements Executor {
     private static final Pattern INDEX_FIELD = Pattern.compile("\"_index\"\\s*+:\\s*+\"([^\"]*+)\"");
     static final int MAX_SCANNED_BYTES = 1024;
+
+    private static final int LONG_QUEUE_TASKS_PER_THREAD = 4;
 
     private final ThreadPoolExecutor pool;
 
@@ -68,11 +68,18 @@ public final class FairWorkers implements Executor {
 
     /** Returns an executor that charges each task with the size of the body of {@code request}, which must be complete. */
     public Executor createExecutor(RestRequest request) {
-        RequestBody body = request.getBody();
+        return createExecutor(findTenant(request), request.getBody().getLength());
+    }
+
+    /** The body of {@code request} must be complete. */
+    public static String findTenant(RestRequest request) {
         String index = request.getParameter("index");
-        return createExecutor(
-                index != null ? index : findFirstIndex(body.getArray(), body.getOffset(), body.getLength()),
-                body.getLength());
+        return index != null ? index : findFirstIndex(request.getBody().getStart());
+    }
+
+    /** Returns whether more tasks wait than the threads take in several rounds. */
+    public boolean hasLongQueue() {
+        return pool.getQueue().size() > LONG_QUEUE_TASKS_PER_THREAD * pool.getMaximumPoolSize();
     }
 
     Executor createExecutor(String tenant, long byteCount) {
@@ -85,9 +92,8 @@ public final class FairWorkers implements Executor {
     }
 
     /** Only orders the queue, so it need not parse. Returns an empty string if the body is still compressed. */
-    static String findFirstIndex(byte[] body, int offset, int length) {
-        Matcher matcher =
-                INDEX_FIELD.matcher(new String(body, offset, Math.min(length, MAX_SCANNED_BYTES), ISO_8859_1));
+    static String findFirstIndex(String bodyStart) {
+        Matcher matcher = INDEX_FIELD.matcher(bodyStart);
         return matcher.find() ? matcher.group(1) : "";
     }
 

@@ -47,6 +47,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         READING_HEADERS,
         AUTHENTICATING,
         READING_BODY,
+        /** The body stays in the socket, because its client would discard a refused request. */
+        WAITING_FOR_MEMORY,
         /** The request is refused. Its body is read and dropped, because most clients read only after they write. */
         DISCARDING_BODY,
         HANDLING,
@@ -160,7 +162,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** Returns null unless the client waits for this node, which may hold its request. */
     private @Nullable Integer findInterimStatus() {
-        return exchange != null && (state == State.AUTHENTICATING || state == State.HANDLING)
+        return exchange != null
+                        && (state == State.AUTHENTICATING
+                                || state == State.WAITING_FOR_MEMORY
+                                || state == State.HANDLING)
                 ? exchange.request.getInterimStatus()
                 : null;
     }
@@ -184,6 +189,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         try {
             while (!pendingInput.isEmpty()
                     && state != State.AUTHENTICATING
+                    && state != State.WAITING_FOR_MEMORY
                     && state != State.HANDLING
                     && state != State.WRITING) {
                 HttpObject message = pendingInput.remove();
@@ -263,7 +269,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void receiveContent(ChannelHandlerContext context, HttpExchange current, HttpContent content) {
         if (state == State.READING_BODY) {
             try {
-                current.request.getBody().appendChunk(content.content());
+                long retryDelayMillis = current.tryAppendChunk(content.content());
+                if (retryDelayMillis > 0) {
+                    waitForMemory(context, content, retryDelayMillis);
+                    return;
+                }
             } catch (StoreException failure) {
                 refuseRequest(context, current, failure);
             }
@@ -280,6 +290,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } else {
             finishExchange(context, current.isKeepAlive);
         }
+    }
+
+    private void waitForMemory(ChannelHandlerContext context, HttpContent content, long delayMillis) {
+        pendingInput.addFirst(content.retain());
+        enterState(State.WAITING_FOR_MEMORY);
+        Runnable resumeReading = () -> {
+            enterState(State.READING_BODY);
+            processInput(context);
+        };
+        context.executor().schedule(resumeReading, delayMillis, TimeUnit.MILLISECONDS);
     }
 
     private HttpResponse encodeResponse(HttpExchange current, RestResponse response) {

@@ -1,5 +1,6 @@
 package io.seqstore.rest.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -20,6 +21,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one request through routing, authentication, decompression and its handler, and encodes its response. */
@@ -92,6 +94,25 @@ final class HttpExchange {
         }
     }
 
+    /** Returns 0 once {@code chunk} is part of the body, or else the milliseconds after which to offer it again. */
+    long tryAppendChunk(ByteBuf chunk) {
+        RequestBody body = request.getBody();
+        try {
+            if (body.getLength() == 0 && chunk.isReadable()) {
+                body.inspectFirstChunk(chunk);
+                if (request.waitsForMemory()) {
+                    body.holdMemoryInAdvance(chunk.readableBytes());
+                }
+            }
+            return body.callAtomically(() -> {
+                body.appendChunk(chunk);
+                return 0L;
+            });
+        } catch (MemoryBudget.ShortageException shortage) {
+            return request.planMemoryRetry(shortage);
+        }
+    }
+
     /** Runs the handler on the complete request. The result never fails: an error becomes an error response. */
     CompletableFuture<RestResponse> executeRequest() {
         request.getTrace().recordSpan("receive", request.getTrace().getElapsedNanos());
@@ -149,16 +170,23 @@ final class HttpExchange {
     }
 
     private CompletableFuture<RestResponse> decodeAndInvokeHandler(String encoding) {
-        switch (encoding.toLowerCase(Locale.ROOT)) {
-            case "gzip", "x-gzip" -> request.getBody().decompress(RequestBody.Encoding.GZIP);
-            case "deflate" -> request.getBody().decompress(RequestBody.Encoding.DEFLATE);
-            case "zstd" -> request.getBody().decompress(RequestBody.Encoding.ZSTD);
-            case "identity" -> {}
+        RequestBody.Encoding format = switch (encoding.toLowerCase(Locale.ROOT)) {
+            case "gzip", "x-gzip" -> RequestBody.Encoding.GZIP;
+            case "deflate" -> RequestBody.Encoding.DEFLATE;
+            case "zstd" -> RequestBody.Encoding.ZSTD;
+            case "identity" -> null;
             default ->
                 throw StoreException.ofIllegalArgument(
                         "Content-Encoding [" + encoding + "] is not supported; use gzip, deflate or zstd");
+        };
+        if (format == null) {
+            return invokeHandler();
         }
-        return invokeHandler();
+        Supplier<Boolean> decompression = () -> {
+            request.getBody().decompress(format);
+            return true;
+        };
+        return request.callWithMemory(decompression, resources.workers()).thenCompose(_ -> invokeHandler());
     }
 
     private CompletableFuture<RestResponse> invokeHandler() {

@@ -18,6 +18,18 @@ public final class MemoryBudget {
     /** A tenant may use the reserve while all its requests together hold at most this part of the limit. */
     private static final int SMALL_TENANT_DIVISOR = 32;
 
+    /** A write needs about this multiple of its body: the body, its items and its shard requests. */
+    private static final int BYTES_PER_BODY_BYTE = 3;
+
+    /** The status 429 of a reservation that does not fit now. The reservation has had no effect. */
+    static final class ShortageException extends StoreException {
+        private static final long serialVersionUID = 1;
+
+        private ShortageException(StoreException overload) {
+            super(overload.getStatus(), overload.getType(), overload.getReason());
+        }
+    }
+
     private final String settingName;
     private final long limitBytes;
 
@@ -31,8 +43,10 @@ public final class MemoryBudget {
     /** The part of {@link #reservedBytes} that was granted from the reserve. */
     private long usedReserveBytes;
 
-    /** The part of {@link #reservedBytes} whose requests wait for the end of an outage. */
+    /** What the requests hold or are expected to need that may wait for the end of an outage. */
     private long waitingBytes;
+
+    private final Map<String, Long> waitingBytesByTenant = new HashMap<>();
 
     /** The request that took {@link #reservedBytes} past the limit, while it stays there. */
     private @Nullable Reservation exceedingReservation;
@@ -47,6 +61,17 @@ public final class MemoryBudget {
         return reservedBytes;
     }
 
+    private ShortageException createShortage() {
+        return new ShortageException(StoreException.ofOverload(
+                "requests in flight would exceed " + settingName + "=" + limitBytes + "; retry later"));
+    }
+
+    private static void addTenantBytes(Map<String, Long> bytesByTenant, @Nullable String tenant, long byteCount) {
+        if (tenant != null && byteCount != 0) {
+            bytesByTenant.merge(tenant, byteCount, (held, added) -> held + added == 0 ? null : held + added);
+        }
+    }
+
     Reservation createReservation() {
         return new Reservation();
     }
@@ -57,6 +82,11 @@ public final class MemoryBudget {
         private long overheadBytes;
         private long reserveShareBytes;
         private boolean isWaiting;
+        private long expectedBytes;
+
+        /** This request's part of {@link #waitingBytes}. */
+        private long waitingShareBytes;
+
         private @Nullable String tenant;
 
         /** Requires that no memory is held. A request without a tenant does not use the reserve. */
@@ -98,8 +128,7 @@ public final class MemoryBudget {
                 } else if (reservedBytes + byteCount > limitBytes) {
                     if (!mayExceedLimit(requiredBytes)) {
                         revokePriority();
-                        throw StoreException.ofOverload(
-                                "requests in flight would exceed " + settingName + "=" + limitBytes + "; retry later");
+                        throw createShortage();
                     }
                     exceedingReservation = this;
                 }
@@ -142,14 +171,11 @@ public final class MemoryBudget {
             synchronized (MemoryBudget.this) {
                 heldBytes += byteCount;
                 reservedBytes += byteCount;
-                waitingBytes += isWaiting ? byteCount : 0;
+                updateWaitingShare();
                 long returnedBytes = Math.max(0, reserveShareBytes - heldBytes);
                 reserveShareBytes -= returnedBytes;
                 usedReserveBytes -= returnedBytes;
-                if (tenant != null) {
-                    heldBytesByTenant.merge(
-                            tenant, byteCount, (held, added) -> held + added == 0 ? null : held + added);
-                }
+                addTenantBytes(heldBytesByTenant, tenant, byteCount);
                 if (heldBytes > 0) {
                     reservations.add(this);
                 } else {
@@ -167,13 +193,61 @@ public final class MemoryBudget {
             synchronized (MemoryBudget.this) {
                 if (!isWaiting && (waitingBytes == 0 || waitingBytes + heldBytes <= limitBytes / 2)) {
                     isWaiting = true;
-                    waitingBytes += heldBytes;
+                    updateWaitingShare();
                 }
                 return isWaiting;
             }
         }
 
+        /**
+         * Marks a request as waiting before it is read, so that it can be held whatever follows. Beyond half of the limit, a further
+         * quarter serves the tenants that hold little, so that the outage of one index does not stop the others.
+         *
+         * @throws ShortageException if the share of waiting requests is used up
+         */
+        void markAsWaitingInAdvance(long bodyBytes) {
+            synchronized (MemoryBudget.this) {
+                if (isWaiting) {
+                    return;
+                }
+                long byteCount = BYTES_PER_BODY_BYTE * bodyBytes;
+                long tenantBytes = waitingBytesByTenant.getOrDefault(tenant, 0L);
+                boolean isSmallTenant =
+                        tenantBytes == 0 || tenantBytes + byteCount <= limitBytes / SMALL_TENANT_DIVISOR;
+                if (waitingBytes > 0
+                        && waitingBytes + byteCount > limitBytes / 2 + (isSmallTenant ? limitBytes / 4 : 0)) {
+                    throw createShortage();
+                }
+                isWaiting = true;
+                expectedBytes = byteCount;
+                updateWaitingShare();
+            }
+        }
+
+        private void updateWaitingShare() {
+            long addedBytes = (isWaiting ? Math.max(heldBytes, expectedBytes) : 0) - waitingShareBytes;
+            waitingShareBytes += addedBytes;
+            waitingBytes += addedBytes;
+            addTenantBytes(waitingBytesByTenant, tenant, addedBytes);
+        }
+
+        /** Returns an action that releases whatever is reserved after this call. */
+        Runnable createRollback() {
+            long initialHeldBytes = heldBytes;
+            long initialOverheadBytes = overheadBytes;
+            return () -> {
+                chargeBytes(initialHeldBytes - heldBytes);
+                overheadBytes = initialOverheadBytes;
+            };
+        }
+
         void releaseAll() {
+            if (expectedBytes > 0) {
+                synchronized (MemoryBudget.this) {
+                    expectedBytes = 0;
+                    updateWaitingShare();
+                }
+            }
             chargeBytes(-heldBytes);
             overheadBytes = 0;
         }

@@ -1,15 +1,18 @@
 package io.seqstore.rest.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
+
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.column.ByteStrings;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.Supplier;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -58,6 +61,7 @@ public final class RequestBody {
     private Runnable releaseListener = () -> {};
     private boolean isReleased;
     private boolean isTenantInBody;
+    private @Nullable String start;
 
     /** @param declaredLengthBytes the Content-Length, or 0 if there is none */
     public RequestBody(MemoryBudget budget, int maxLengthBytes, long declaredLengthBytes) {
@@ -80,6 +84,13 @@ public final class RequestBody {
 
     public byte[] getArray() {
         return buffer.array();
+    }
+
+    /** Returns the first bytes of a write, as far as they have arrived, decoded as ISO-8859-1. */
+    public String getStart() {
+        return getLength() > 0
+                ? new String(getArray(), getOffset(), Math.min(getLength(), FairWorkers.MAX_SCANNED_BYTES), ISO_8859_1)
+                : requireNonNullElse(start, "");
     }
 
     public int getOffset() {
@@ -154,16 +165,47 @@ public final class RequestBody {
         }
     }
 
+    /** Notes what the first chunk says about the request, before any memory is reserved for it. */
+    void inspectFirstChunk(ByteBuf chunk) {
+        if (start == null) {
+            int length = Math.min(chunk.readableBytes(), FairWorkers.MAX_SCANNED_BYTES);
+            start = chunk.toString(chunk.readerIndex(), length, ISO_8859_1);
+            if (isTenantInBody) {
+                reservation.setTenant(FairWorkers.findFirstIndex(start));
+            }
+        }
+    }
+
+    /** Makes {@link #tryHoldMemory} succeed from now on, or throws a {@link MemoryBudget.ShortageException}. */
+    synchronized void holdMemoryInAdvance(int firstChunkBytes) {
+        if (!isReleased) {
+            reservation.markAsWaitingInAdvance(Math.max(declaredLengthBytes, firstChunkBytes));
+        }
+    }
+
+    /** Runs {@code step}, and releases what it has reserved if it throws a {@link MemoryBudget.ShortageException}. */
+    <T> T callAtomically(Supplier<T> step) {
+        Runnable rollback;
+        synchronized (this) {
+            rollback = reservation.createRollback();
+        }
+        try {
+            return step.get();
+        } catch (MemoryBudget.ShortageException shortage) {
+            synchronized (this) {
+                if (!isReleased) {
+                    rollback.run();
+                }
+            }
+            throw shortage;
+        }
+    }
+
     public void appendChunk(ByteBuf chunk) {
         if (chunk.isReadable()) {
             long requiredBytes = (long) getLength() + chunk.readableBytes();
             checkLength(requiredBytes);
-            if (isTenantInBody) {
-                isTenantInBody = false;
-                byte[] start = ByteBufUtil.getBytes(
-                        chunk, chunk.readerIndex(), Math.min(chunk.readableBytes(), FairWorkers.MAX_SCANNED_BYTES));
-                reservation.setTenant(FairWorkers.findFirstIndex(start, 0, start.length));
-            }
+            inspectFirstChunk(chunk);
             ensureCapacity(requiredBytes);
             buffer.writeBytes(chunk);
         }
@@ -195,7 +237,7 @@ public final class RequestBody {
                 : HEAP_REGION_BYTES - capacityBytes % HEAP_REGION_BYTES;
     }
 
-    /** Replaces the body with its decompressed form, which is subject to the same length limit. */
+    /** Replaces the body with its decompressed form, which is subject to the same length limit. A shortage of memory leaves it compressed. */
     void decompress(Encoding encoding) {
         ByteBuf compressed = buffer;
         int compressedCapacityBytes = compressed.capacity();
@@ -205,7 +247,7 @@ public final class RequestBody {
                 ? compressed.getUnsignedIntLE(compressed.writerIndex() - 4)
                 : INFLATE_STEP_BYTES;
         declaredLengthBytes = 0;
-        try (InputStream source = new ByteBufInputStream(compressed, true);
+        try (InputStream source = new ByteBufInputStream(compressed.duplicate());
                 InputStream input = switch (encoding) {
                     // The JDK's decoder treats an invalid header after a member as the end of the input.
                     case GZIP -> new GzipCompressorInputStream(source, /* decompressConcatenated= */ true);
@@ -232,6 +274,12 @@ public final class RequestBody {
             }
         } catch (IOException failure) {
             throw StoreException.ofIllegalArgument("cannot decompress the request body: " + failure);
+        } catch (MemoryBudget.ShortageException shortage) {
+            buffer.release();
+            buffer = compressed.retain();
+            throw shortage;
+        } finally {
+            compressed.release();
         }
         chargeMemory(-compressedCapacityBytes);
         reserveOverhead(-computePaddingBytes(compressedCapacityBytes));

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 public final class RestRequest {
 
     private static final Duration DISCONNECT_CHECK_INTERVAL = Duration.ofMillis(500);
+
+    private static final long MIN_MEMORY_RETRY_MILLIS = 10;
+    private static final long MAX_MEMORY_RETRY_MILLIS = 500;
 
     private final HttpRequest head;
     private final RequestBody body;
@@ -53,6 +57,8 @@ public final class RestRequest {
     private Privilege privilege = Privilege.ADMIN;
     private volatile Duration waitTime = Duration.ZERO;
     private volatile @Nullable Integer interimStatus;
+    private volatile Function<RestRequest, Duration> memoryWaitPolicy = _ -> Duration.ZERO;
+    private int memoryRetryCount;
     private RequestFilter filter = RequestFilter.ALLOW_ALL;
     private Authorizer authorizer = (requiredPrivilege, indexName) -> false;
 
@@ -144,10 +150,61 @@ public final class RestRequest {
         waitTime = duration;
     }
 
+    public Duration getWaitTime() {
+        return waitTime;
+    }
+
+    /** Adds a later wait of the request for its turn. */
+    public void addWaitTime(Duration duration) {
+        setWaitTime(waitTime.plus(duration));
+    }
+
     /** Returns what the {@link #setWaitTime wait} has left of the parameter {@code timeout}. */
     public Duration getRemainingTimeout(Duration defaultValue) {
         Duration remaining = getDurationParameter("timeout", defaultValue).minus(waitTime);
         return remaining.isNegative() ? Duration.ZERO : remaining;
+    }
+
+    /** @param policy returns for how much longer a request waits for memory instead of getting status 429; it may read the body's start */
+    public void setMemoryWaitPolicy(Function<RestRequest, Duration> policy) {
+        memoryWaitPolicy = policy;
+    }
+
+    boolean waitsForMemory() {
+        return memoryWaitPolicy.apply(this).isPositive();
+    }
+
+    /** Returns the time until the next attempt to reserve memory, and counts it as waited. Throws {@code shortage} if there is none. */
+    long planMemoryRetry(MemoryBudget.ShortageException shortage) {
+        if (isDisconnected() || !waitsForMemory()) {
+            throw shortage;
+        }
+        long delayMillis = Math.min(MAX_MEMORY_RETRY_MILLIS, MIN_MEMORY_RETRY_MILLIS * ++memoryRetryCount);
+        addWaitTime(Duration.ofMillis(delayMillis));
+        return delayMillis;
+    }
+
+    /**
+     * Runs {@code step} now. If the request {@link #setMemoryWaitPolicy waits for memory}, it is repeated on {@code executor} while that is
+     * short, so it must have no other effect before its last reservation.
+     */
+    public <T> CompletableFuture<T> callWithMemory(Supplier<T> step, Executor executor) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        attemptWithMemory(step, executor, result);
+        return result;
+    }
+
+    private <T> void attemptWithMemory(Supplier<T> step, Executor executor, CompletableFuture<T> result) {
+        try {
+            try {
+                result.complete(body.callAtomically(step));
+            } catch (MemoryBudget.ShortageException shortage) {
+                CompletableFuture.delayedExecutor(planMemoryRetry(shortage), TimeUnit.MILLISECONDS, executor)
+                        .execute(() -> attemptWithMemory(step, executor, result));
+            }
+        } catch (Throwable failure) {
+            result.completeExceptionally(failure);
+        }
     }
 
     /** Has the connection send interim responses with {@code status} while the handler runs for long. Null sends none. */

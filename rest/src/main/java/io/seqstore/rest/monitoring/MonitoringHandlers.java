@@ -19,13 +19,19 @@ import io.seqstore.rest.security.CertificateMonitor;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Prometheus metrics, liveness and readiness probes, and the web pages, which hold no data themselves. */
 public final class MonitoringHandlers {
     private static final List<String> LOG_FORM_FIELDS = List.of("index", "query", "from", "to", "time_field", "follow");
+
+    /** Leaves a part of the second within which the readiness probe answers. */
+    private static final Duration QUORUM_WAIT = Duration.ofMillis(700);
 
     private MonitoringHandlers() {}
 
@@ -48,10 +54,11 @@ public final class MonitoringHandlers {
                 .handleBlocking(request -> renderMetrics(request, node));
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/overview")
                 .handleBlocking(request -> LargeResponses.ofJson(request, 200, sampler.getOverview()));
+        // The probes run on the event loop, because virtual threads queue behind searches under overload.
         router.addRoute(Privilege.ANONYMOUS, "GET", "/_health/live")
-                .handleBlocking(request -> RestResponse.ofText(200, "live\n"));
+                .handleAsync(_ -> CompletableFuture.completedFuture(RestResponse.ofText(200, "live\n")));
         router.addRoute(Privilege.ANONYMOUS, "GET", "/_health/ready")
-                .handleBlocking(request -> checkReadiness(node, metadataAccess, certificates, isWarmingUp));
+                .handleAsync(request -> checkReadiness(request, node, metadataAccess, certificates, isWarmingUp));
         addResource(router, "/_ui", "status.html", "text/html");
         addResource(router, "/_ui/logs", "logs.html", "text/html");
         addResource(router, "/_ui/page.css", "page.css", "text/css");
@@ -60,33 +67,51 @@ public final class MonitoringHandlers {
         }
     }
 
-    private static RestResponse checkReadiness(
-            Node node, MetadataAccess metadataAccess, CertificateMonitor certificates, BooleanSupplier isWarmingUp) {
+    private static CompletableFuture<RestResponse> checkReadiness(
+            RestRequest request,
+            Node node,
+            MetadataAccess metadataAccess,
+            CertificateMonitor certificates,
+            BooleanSupplier isWarmingUp) {
+        String localRefusal = findLocalRefusal(node, metadataAccess, certificates);
+        if (localRefusal != null) {
+            return CompletableFuture.completedFuture(RestResponse.ofText(503, localRefusal + "\n"));
+        }
+        return metadataAccess
+                .estimateQuorum(QUORUM_WAIT)
+                .thenApplyAsync(
+                        hasQuorum -> {
+                            String obstacle = hasQuorum
+                                    ? NodeReadiness.findObstacle(
+                                            metadataAccess.getMetadata(), node.getName(), System.currentTimeMillis())
+                                    : "no controller quorum";
+                            if (obstacle == null && isWarmingUp.getAsBoolean()) {
+                                obstacle = "it is warming up";
+                            }
+                            return obstacle == null
+                                    ? RestResponse.ofText(200, "ready\n")
+                                    : RestResponse.ofText(503, "not ready: " + obstacle + "\n");
+                        },
+                        request.getEventLoop());
+    }
+
+    private static @Nullable String findLocalRefusal(
+            Node node, MetadataAccess metadataAccess, CertificateMonitor certificates) {
         if (certificates.isExpired()) {
-            return RestResponse.ofText(503, "not ready: the certificate has expired\n");
+            return "not ready: the certificate has expired";
         }
         if (!node.isReady()) {
-            return RestResponse.ofText(503, "not ready\n");
+            return "not ready";
         }
         if (node.getController().isStalled()) {
-            return RestResponse.ofText(503, "not ready: a thread is stalled\n");
+            return "not ready: a thread is stalled";
         }
         if (node.isPausedAlone()
                 && !NodeReadiness.leavesOnlyUnreadyNodes(
                         metadataAccess.getMetadata(), Set.of(node.getName()), System.currentTimeMillis())) {
-            return RestResponse.ofText(503, "not ready: its process keeps being paused\n");
+            return "not ready: its process keeps being paused";
         }
-        if (!metadataAccess.checkQuorum()) {
-            return RestResponse.ofText(503, "not ready: no controller quorum\n");
-        }
-        String obstacle =
-                NodeReadiness.findObstacle(metadataAccess.getMetadata(), node.getName(), System.currentTimeMillis());
-        if (obstacle == null && isWarmingUp.getAsBoolean()) {
-            obstacle = "it is warming up";
-        }
-        return obstacle == null
-                ? RestResponse.ofText(200, "ready\n")
-                : RestResponse.ofText(503, "not ready: " + obstacle + "\n");
+        return null;
     }
 
     private static void registerHeapGauge(Node node) {

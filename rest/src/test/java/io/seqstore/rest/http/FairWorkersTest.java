@@ -1,6 +1,5 @@
 package io.seqstore.rest.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +43,6 @@ class FairWorkersTest {
                 "{\"index\":{\"_index\":\"b|''"
             })
     void findsTheFirstIndexOfABulk(String body, String expectedIndex) {
-        assertThat(FairWorkers.findFirstIndex(body.getBytes(UTF_8), 0, body.length()))
-                .isEqualTo(expectedIndex);
+        assertThat(FairWorkers.findFirstIndex(body)).isEqualTo(expectedIndex);
     }
 }

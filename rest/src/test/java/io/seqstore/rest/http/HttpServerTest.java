@@ -13,11 +13,13 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -25,6 +27,8 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class HttpServerTest {
@@ -37,6 +41,8 @@ class HttpServerTest {
     private HttpServices services;
     private HttpServer server;
 
+    private final CompletableFuture<Boolean> memoryRetry = new CompletableFuture<>();
+
     private void startServer(Map<String, String> settings) throws IOException {
         Router router = new Router();
         router.addRoute(Privilege.READ, "GET", "/{index}/_doc/{id}")
@@ -47,6 +53,14 @@ class HttpServerTest {
                 .acceptBody()
                 .markAsDocumentWrite()
                 .handleBlocking(request -> RestResponse.ofJson(request.parseJsonBody()));
+        router.addRoute(Privilege.WRITE, "POST", "/_text")
+                .acceptBody()
+                .markAsDocumentWrite()
+                .handleBlocking(request -> {
+                    RequestBody body = request.getBody();
+                    return RestResponse.ofText(
+                            200, new String(body.getArray(), body.getOffset(), body.getLength(), UTF_8));
+                });
         router.addRoute(Privilege.CLUSTER_ADMIN, "POST", "/_secret")
                 .handleBlocking(request -> RestResponse.ofAcknowledged());
         router.addRoute(Privilege.WRITE, "POST", "/_delayed")
@@ -57,6 +71,14 @@ class HttpServerTest {
                     return delayedResponse;
                 });
         RequestFilter filter = (request, privilege) -> CompletableFuture.supplyAsync(() -> {
+            if (request.getHeader("X-Wait") != null) {
+                request.setMemoryWaitPolicy(_ -> {
+                    if (request.getWaitTime().isPositive()) {
+                        memoryRetry.complete(true);
+                    }
+                    return Duration.ofHours(1);
+                });
+            }
             if (privilege == Privilege.CLUSTER_ADMIN) {
                 throw new StoreException(401, "security_exception", "missing credential");
             }
@@ -168,6 +190,28 @@ class HttpServerTest {
         assertThat(readResponse(socket)).contains(" 413 ");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestThatWaitsForMemoryIsServedOnceItIsReleased(boolean isCompressed) throws Exception {
+        startServer(Map.of("http.max_in_flight_bytes", "100kb"));
+        writeRequest(openSocket(), "POST /_delayed", new byte[80_000], JSON_HEADER);
+        delayedRequest.get(30, TimeUnit.SECONDS);
+
+        String text = "0123456789".repeat(4_000);
+        Socket waiting = openSocket();
+        writeRequest(
+                waiting,
+                "POST /_text",
+                isCompressed ? compressText(text) : text.getBytes(UTF_8),
+                JSON_HEADER,
+                "X-Wait: true",
+                "Content-Encoding: " + (isCompressed ? "gzip" : "identity"));
+        memoryRetry.get(30, TimeUnit.SECONDS);
+        delayedResponse.complete(RestResponse.ofAcknowledged());
+
+        assertThat(readResponse(waiting)).contains(" 200 ").endsWith("\r\n" + text);
+    }
+
     @Test
     void refusesRequestsPastInFlightLimitUntilMemoryIsReleased() throws Exception {
         startServer(Map.of("http.max_in_flight_bytes", "100kb"));
@@ -253,12 +297,16 @@ class HttpServerTest {
     }
 
     private static String sendCompressedBody(Socket socket, String body) throws IOException {
+        writeRequest(socket, "POST /_echo", compressText(body), JSON_HEADER, "Content-Encoding: gzip");
+        return readResponse(socket);
+    }
+
+    private static byte[] compressText(String body) throws IOException {
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (OutputStream output = new GZIPOutputStream(compressed)) {
             output.write(body.getBytes(UTF_8));
         }
-        writeRequest(socket, "POST /_echo", compressed.toByteArray(), JSON_HEADER, "Content-Encoding: gzip");
-        return readResponse(socket);
+        return compressed.toByteArray();
     }
 
     private static String sendRequest(Socket socket, String target, String body, String... headers) throws IOException {

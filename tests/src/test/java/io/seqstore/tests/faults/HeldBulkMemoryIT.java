@@ -4,7 +4,6 @@ import static io.seqstore.tests.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -16,15 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 
 /** Held bulks leave half of the request memory to other clients. */
 class HeldBulkMemoryIT {
-    /** Together, these bulks take three quarters of {@code http.max_in_flight_bytes}. */
-    private static final int BULK_COUNT = 12;
+    /** Together, the bodies of these bulks exceed {@code http.max_in_flight_bytes}. */
+    private static final int BULK_COUNT = 24;
 
     /** winston sends this action line. Its parameter {@code timeout} does not bound a hold. */
     private static final String BULK = "{\"index\":{},\"attempts\":0}\n{\"text\":\"" + "x".repeat(500_000) + "\"}\n";
@@ -33,7 +31,7 @@ class HeldBulkMemoryIT {
             "POST /logs/_bulk HTTP/1.1\r\nHost: localhost\r\nContent-Length: 500000\r\n\r\n" + "x".repeat(400_000);
 
     @Test
-    void bulksWithAnUnknownOutcomeAreHeldOnlyWithinTheirShare() throws Exception {
+    void bulksBeyondTheirShareStayUnreadAndAreStoredLater() throws Exception {
         try (TestCluster cluster = TestCluster.builder(3)
                 .withSetting("http.max_in_flight_bytes", "8mb")
                 .start()) {
@@ -41,27 +39,40 @@ class HeldBulkMemoryIT {
             cluster.getClient().put("/logs", Map.of("settings", settings)).requireSuccess();
             cluster.waitForGreen();
             String primary = cluster.findPrimaryNode("logs", 0);
-            JsonClient client = cluster.getClient(primary.equals("node-1") ? "node-2" : "node-1")
-                    .withHeader("x-elastic-client-meta", "es=8.15.0,js=20.0.0");
+            String coordinator = primary.equals("node-1") ? "node-2" : "node-1";
+            JsonClient client =
+                    cluster.getClient(coordinator).withHeader("x-elastic-client-meta", "es=8.15.0,js=20.0.0");
             client.post("/logs/_bulk", BULK).requireSuccess();
 
             cluster.pauseNode(primary);
-            List<CompletableFuture<JsonResponse>> responses = Stream.generate(
-                            () -> CompletableFuture.supplyAsync(() -> sendBulk(client), Thread::startVirtualThread))
+            List<CompletableFuture<JsonResponse>> responses = Stream.generate(() -> CompletableFuture.supplyAsync(
+                            () -> client.post("/logs/_bulk?timeout=2s", BULK), Thread::startVirtualThread))
                     .limit(BULK_COUNT)
                     .toList();
-            waitUntil(
-                    "a bulk beyond the share times out",
-                    () -> responses.stream()
-                            .anyMatch(response ->
-                                    response.isDone() && response.join().text().contains("outcome unknown")));
+            JsonClient otherClient = cluster.getClient(coordinator);
+            // The items name no valid index, so that only the request's memory decides its status.
+            String otherBulk = BULK.replace("{},\"attempts\":0", "{\"_index\":\"Invalid\"}")
+                    .repeat(2);
+            waitUntil("a held bulk has outlasted its timeout", () -> {
+                assertThat(otherClient.post("/_bulk", otherBulk).status()).isEqualTo(200);
+                return otherClient
+                        .get("/_tasks?nodes=" + coordinator)
+                        .requireSuccess()
+                        .findValues("running_time_in_nanos")
+                        .stream()
+                        .anyMatch(nanos -> nanos.asLong() > TimeUnit.SECONDS.toNanos(4));
+            });
+            assertThat(responses).noneMatch(CompletableFuture::isDone);
             cluster.resumeNode(primary);
 
-            assertThat(responses).anyMatch(response -> response.join().text().contains("\"errors\":false"));
+            assertThat(responses).allMatch(response -> response.join().text().contains("\"errors\":false"));
+            client.post("/logs/_refresh").requireSuccess();
+            assertThat(client.get("/logs/_count").requireSuccess().path("count").asInt())
+                    .isEqualTo(1 + BULK_COUNT);
         }
     }
 
-    /** The node refuses the bulk instead of leaving it unread, and the ingester of the Java client then drops it. */
+    /** The ingester of the Java client would drop a refused bulk. */
     @Test
     void bulkOfTheJavaClientWaitsForRequestMemory() throws Exception {
         try (TestCluster cluster = TestCluster.builder(1)
@@ -85,15 +96,13 @@ class HeldBulkMemoryIT {
                 response = CompletableFuture.supplyAsync(
                         () -> javaClient.post("/logs/_bulk", bulk), Thread::startVirtualThread);
                 response.thenApply(_ -> true)
-                        .completeOnTimeout(false, 10, TimeUnit.SECONDS)
+                        .completeOnTimeout(false, 2, TimeUnit.SECONDS)
                         .join();
             } finally {
                 IOUtils.close(uploads);
             }
 
-            int status = response.join().status();
-            KnownBug.expectFailure(
-                    "clients-2 (no request memory)", () -> assertThat(status).isEqualTo(200));
+            assertThat(response.join().text()).contains("\"errors\":false");
         }
     }
 
@@ -105,14 +114,5 @@ class HeldBulkMemoryIT {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private static JsonResponse sendBulk(JsonClient client) {
-        AtomicReference<JsonResponse> response = new AtomicReference<>();
-        waitUntil("the bulk is admitted", () -> {
-            response.set(client.post("/logs/_bulk?timeout=2s", BULK));
-            return response.get().status() != 429;
-        });
-        return response.get();
     }
 }

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -43,6 +44,7 @@ public final class MetadataAccess {
     private final ControllerClient controller;
     private final Peers peerMessenger;
     private final UUID processId = UUID.randomUUID();
+    private volatile boolean hadQuorum;
 
     // Concurrent transactions share these requests to all peers. Guarded by this.
     private long announcedVersion = -1;
@@ -88,7 +90,38 @@ public final class MetadataAccess {
     public CompletableFuture<Boolean> confirmQuorum() {
         return fetchConfirmedMetadata()
                 .handle((metadata, failure) -> failure == null)
-                .completeOnTimeout(false, QUORUM_CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+                .completeOnTimeout(false, QUORUM_CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .thenApply(hasQuorum -> hadQuorum = hasQuorum);
+    }
+
+    /**
+     * As {@link #confirmQuorum}, within {@code timeout}. An election or a busy leader takes longer, so without a confirmation in half of
+     * that time, it suffices that the previous check succeeded and a majority of the controllers answers a ping.
+     */
+    public CompletableFuture<Boolean> estimateQuorum(Duration timeout) {
+        Duration stepTimeout = timeout.dividedBy(2);
+        return confirmQuorum()
+                .copy()
+                .orTimeout(stepTimeout.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(
+                        _ -> hadQuorum ? pingControllers(stepTimeout) : CompletableFuture.completedFuture(false));
+    }
+
+    /** Completes with true as soon as a majority has answered. */
+    private CompletableFuture<Boolean> pingControllers(Duration timeout) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        AtomicInteger answerCount = new AtomicInteger();
+        for (NodeAddress address : configuredControllers) {
+            var _ = peerMessenger
+                    .getTransport()
+                    .request(address, Lane.CONTROL, MessageTypes.PING, new WireWriter(0), timeout)
+                    .thenRun(() -> {
+                        if (2 * answerCount.incrementAndGet() > configuredControllers.size()) {
+                            result.complete(true);
+                        }
+                    });
+        }
+        return result.completeOnTimeout(configuredControllers.isEmpty(), timeout.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Returns the other registered nodes that do not answer this one. It needs no quorum. Blocks. */

@@ -136,7 +136,7 @@ public final class HealthMonitor implements AutoCloseable {
         synchronized (policy) {
             decision = policy.evaluateSample(sample);
         }
-        pressure.setLocalLoad(decision.load());
+        pressure.setLocalLoad(decision.load(), sample.waitingThreadsPerProcessor());
         if (decision.shortOfCapacity()) {
             controller.recordLoad();
         }

@@ -11,12 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param backlogPercent the indexing backlog as a percentage of its bound
  * @param floodStageReason the error text while the disk is at its flood-stage watermark
  * @param load the result of the last health sample
+ * @param waitingThreadPercent the recent mean of the threads that wait for a processor, per 100 processors; 0 before release 0.5.0
  */
-public record NodePressure(int backlogPercent, @Nullable String floodStageReason, NodeLoad load) {
-    public static final NodePressure NONE = new NodePressure(0, null, NodeLoad.NONE);
+public record NodePressure(
+        int backlogPercent, @Nullable String floodStageReason, NodeLoad load, int waitingThreadPercent) {
+    public static final NodePressure NONE = new NodePressure(0, null, NodeLoad.NONE, 0);
 
     /** Writes are delayed above this backlog. */
     public static final int DELAY_THRESHOLD_PERCENT = 50;
+
+    public static final int ELEVATED_WAITING_PERCENT = 100;
 
     private static final int CONGESTED_FLAG = 1;
     private static final int CPU_BOUND_FLAG = 2;
@@ -36,7 +40,8 @@ public record NodePressure(int backlogPercent, @Nullable String floodStageReason
                             backlogPercent,
                             (flags & CONGESTED_FLAG) != 0,
                             (flags & CPU_BOUND_FLAG) != 0,
-                            (flags & PAUSED_FLAG) != 0));
+                            (flags & PAUSED_FLAG) != 0),
+                    fields.hasRemaining() ? fields.readVarInt() : 0);
         });
     }
 
@@ -44,7 +49,8 @@ public record NodePressure(int backlogPercent, @Nullable String floodStageReason
         return writer.writeRecord(fields -> fields.writeVarInt(backlogPercent)
                 .writeOptionalString(floodStageReason)
                 .writeBoolean(load.congested() || load.cpuBound())
-                .writeByte(getFlags()));
+                .writeByte(getFlags())
+                .writeVarInt(waitingThreadPercent));
     }
 
     private int getFlags() {
@@ -54,14 +60,13 @@ public record NodePressure(int backlogPercent, @Nullable String floodStageReason
     }
 
     boolean isElevated() {
-        return backlogPercent > DELAY_THRESHOLD_PERCENT || floodStageReason != null || getFlags() != 0;
+        return isLoaded() || floodStageReason != null || load.paused();
     }
 
-    /** Combines what restricts writes. */
-    NodePressure combineWith(NodePressure other) {
-        return new NodePressure(
-                Math.max(backlogPercent, other.backlogPercent),
-                floodStageReason != null ? floodStageReason : other.floodStageReason,
-                load);
+    boolean isLoaded() {
+        return backlogPercent > DELAY_THRESHOLD_PERCENT
+                || waitingThreadPercent >= ELEVATED_WAITING_PERCENT
+                || load.cpuBound()
+                || load.congested();
     }
 }

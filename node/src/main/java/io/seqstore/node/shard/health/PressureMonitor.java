@@ -32,6 +32,9 @@ public final class PressureMonitor {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(HealthPolicy.PING_TIMEOUT_MILLIS);
     private static final long POLL_INTERVAL_MILLIS = 250;
 
+    /** The mean then covers about 2 s. */
+    private static final double WAITING_SAMPLE_WEIGHT = HealthPolicy.SAMPLE_INTERVAL_MILLIS / 2000.0;
+
     private final Peers peers;
     private final AtomicBoolean pollScheduled = new AtomicBoolean();
 
@@ -41,6 +44,7 @@ public final class PressureMonitor {
     private volatile DoubleSupplier backlogRatio = () -> 0;
     private volatile @Nullable String floodStageReason;
     private volatile NodeLoad localLoad = NodeLoad.NONE;
+    private volatile double meanWaitingThreads;
 
     public PressureMonitor(Peers peers) {
         this.peers = peers;
@@ -51,17 +55,36 @@ public final class PressureMonitor {
                         message -> message.respond(getLocalPressure().writeTo(new WireWriter())));
     }
 
-    /** Returns the highest pressure among this node and the nodes of the shard's in-sync copies. */
-    public NodePressure getShardPressure(ShardId shardId) {
-        NodePressure pressure = getLocalPressure();
+    /** Returns the node with the highest backlog among this one and those of the shard's in-sync copies, or null if none delays writes. */
+    public @Nullable String findMostBackloggedNode(ShardId shardId) {
+        String nodeName = peers.getLocalNodeName();
+        int maxPercent = getLocalPressure().backlogPercent();
         ShardMetadata shard =
                 peerPressures.isEmpty() ? null : peers.getMetadata().findShard(shardId);
         if (shard != null) {
             for (InSyncCopy copy : shard.inSyncCopies()) {
-                pressure = pressure.combineWith(peerPressures.getOrDefault(copy.nodeName(), NodePressure.NONE));
+                int percent = peerPressures
+                        .getOrDefault(copy.nodeName(), NodePressure.NONE)
+                        .backlogPercent();
+                if (percent > maxPercent) {
+                    maxPercent = percent;
+                    nodeName = copy.nodeName();
+                }
             }
         }
-        return pressure;
+        return maxPercent > NodePressure.DELAY_THRESHOLD_PERCENT ? nodeName : null;
+    }
+
+    /** Returns {@link NodePressure#NONE} for a node that is no replication peer. */
+    public NodePressure getNodePressure(String nodeName) {
+        return nodeName.equals(peers.getLocalNodeName())
+                ? getLocalPressure()
+                : peerPressures.getOrDefault(nodeName, NodePressure.NONE);
+    }
+
+    /** Returns whether this node or a replication peer is short of processor time or bandwidth, or has an indexing backlog. */
+    public boolean hasLoadedNode() {
+        return getLocalPressure().isLoaded() || peerPressures.values().stream().anyMatch(NodePressure::isLoaded);
     }
 
     /**
@@ -107,7 +130,7 @@ public final class PressureMonitor {
         if (reason == null) {
             reason = "the disk of node [" + nodeName + "] is at its flood-stage watermark";
             if (!nodeName.equals(peers.getLocalNodeName())) {
-                updatePeerPressure(nodeName, new NodePressure(0, reason, NodeLoad.NONE));
+                updatePeerPressure(nodeName, new NodePressure(0, reason, NodeLoad.NONE, 0));
             }
         }
         return reason;
@@ -139,7 +162,8 @@ public final class PressureMonitor {
     }
 
     public NodePressure getLocalPressure() {
-        return new NodePressure((int) (100 * backlogRatio.getAsDouble()), floodStageReason, localLoad);
+        return new NodePressure((int) (100 * backlogRatio.getAsDouble()), floodStageReason, localLoad, (int)
+                (100 * meanWaitingThreads));
     }
 
     /** See {@link io.seqstore.node.shard.DerivedIndices#getBacklogRatio}. */
@@ -151,7 +175,11 @@ public final class PressureMonitor {
         floodStageReason = reason;
     }
 
-    void setLocalLoad(NodeLoad load) {
+    /** Only the health monitor calls this, once per sample. */
+    void setLocalLoad(NodeLoad load, double waitingThreadsPerProcessor) {
+        double previousMean = meanWaitingThreads;
+        meanWaitingThreads =
+                (1 - WAITING_SAMPLE_WEIGHT) * previousMean + WAITING_SAMPLE_WEIGHT * waitingThreadsPerProcessor;
         localLoad = load;
     }
 

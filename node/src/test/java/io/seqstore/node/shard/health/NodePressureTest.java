@@ -15,7 +15,7 @@ class NodePressureTest {
                 new NodeLoad(7, true, false, false),
                 new NodeLoad(7, false, true, false),
                 new NodeLoad(7, false, false, true))) {
-            NodePressure pressure = new NodePressure(7, null, load);
+            NodePressure pressure = new NodePressure(7, null, load, 250);
             assertThat(NodePressure.readFrom(pressure.writeTo(new WireWriter()).toReader()))
                     .isEqualTo(pressure);
             assertThat(pressure.isElevated()).isTrue();
@@ -29,7 +29,8 @@ class NodePressureTest {
                 fields -> fields.writeVarInt(7).writeOptionalString(null).writeBoolean(true));
         assertThat(NodePressure.readFrom(oldFrame.toReader()).load()).isEqualTo(new NodeLoad(7, true, false, false));
 
-        WireWriter newFrame = new NodePressure(7, null, new NodeLoad(7, false, true, false)).writeTo(new WireWriter());
+        WireWriter newFrame =
+                new NodePressure(7, null, new NodeLoad(7, false, true, false), 0).writeTo(new WireWriter());
         List<Object> oldFields = newFrame.toReader()
                 .readRecord(fields ->
                         Arrays.asList(fields.readVarInt(), fields.readOptionalString(), fields.readBoolean()));

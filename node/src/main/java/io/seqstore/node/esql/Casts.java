@@ -27,6 +27,8 @@ final class Casts {
 
     private static final Pattern INTERVAL = Pattern.compile("\\s*(-?\\d+)\\s*([A-Za-z]+)\\s*");
 
+    private static final DateFormat ISO_FORMAT = DateFormat.forPattern("strict_date_optional_time_nanos");
+
     private Casts() {}
 
     /** Returns the type that {@code ::name} and {@code TO_name} convert to, or null. */
@@ -128,7 +130,7 @@ final class Casts {
     static Object parseText(String text, DataType target) {
         return switch (target) {
             case BOOLEAN -> Boolean.parseBoolean(text);
-            case DATE, DATE_NANOS -> target.fromInstant(parseDate(text, DateFormat.DEFAULT_NANOS));
+            case DATE, DATE_NANOS -> target.fromInstant(parseDate(text, ISO_FORMAT));
             case IP -> target.decodeTerm(IpAddresses.encodeAddress(text));
             case INTEGER, LONG, UNSIGNED_LONG, DOUBLE -> convertNumber(parseNumber(text), target);
             case TIME_DURATION, DATE_PERIOD -> {

@@ -133,7 +133,7 @@ final class CommandAnalyzer implements ExpressionAnalyzer.Scope {
                         .forEach(columns::putLast);
             case ExpandContext expand -> {
                 String name = ParsedQuery.unquoteName(expand.name().getText());
-                columns.put(name, addExpansion(resolveName(name, new Location(expand.name())), false));
+                columns.put(name, addExpansion(resolveName(name, new Location(expand.name()))));
             }
             default -> throw new IllegalStateException("the grammar has an unknown command: " + command.start);
         }
@@ -161,9 +161,9 @@ final class CommandAnalyzer implements ExpressionAnalyzer.Scope {
                 : new Location(assignment).getText();
     }
 
-    private Variable addExpansion(Expression input, boolean isDistinct) {
+    private Variable addExpansion(Expression input) {
         Variable output = Variable.ofStepOutput(input.type());
-        steps.add(new Step.Expansion(input, output, isDistinct));
+        steps.add(new Step.Expansion(input, output, /* isDistinct= */ false));
         return output;
     }
 
@@ -269,13 +269,17 @@ final class CommandAnalyzer implements ExpressionAnalyzer.Scope {
         }
         SequencedMap<String, Variable> keys = new LinkedHashMap<>();
         Map<String, Variable> keysByText = new HashMap<>();
+        SequencedMap<String, Step.Expansion> expansions = new LinkedHashMap<>();
         for (AssignmentContext node : keyNodes) {
             Expression input = Variable.cacheExpression(expressions.analyzeColumn(node.expression(), this));
-            Variable key = addExpansion(input, true);
+            Variable key = Variable.ofStepOutput(input.type());
+            // A later key replaces one of its name, which must then not multiply the rows.
+            expansions.putLast(getColumnName(node), new Step.Expansion(input, key, /* isDistinct= */ true));
             columns.put(getColumnName(node), input);
             keys.putLast(getColumnName(node), key);
             keysByText.put(node.expression().getText(), key);
         }
+        steps.addAll(expansions.values());
         List<Step.Aggregate> aggregates = new ArrayList<>();
         SequencedMap<String, Expression> results = new LinkedHashMap<>();
         for (AggregateContext node : stats.aggregate()) {

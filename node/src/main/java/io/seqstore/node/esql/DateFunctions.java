@@ -202,6 +202,9 @@ final class DateFunctions {
 
     /** Numbered buckets of {@code millis} or of {@code months}. */
     private record Grid(long millis, long months, long originMillis) {
+        /** Spans of months and years count from it, as in Elasticsearch. */
+        private static final LocalDate FIRST_MONTH = LocalDate.of(1, 1, 1);
+
         static Grid ofInterval(TemporalAmount interval) {
             long millis = interval instanceof Duration duration
                     ? duration.toMillis()
@@ -219,15 +222,15 @@ final class DateFunctions {
                     ? Math.floorDiv(Math.subtractExact(epochMillis, originMillis), millis)
                     : Math.floorDiv(
                             LocalDate.ofEpochDay(Math.floorDiv(epochMillis, DAY_MILLIS))
-                                    .getLong(ChronoField.PROLEPTIC_MONTH),
+                                            .getLong(ChronoField.PROLEPTIC_MONTH)
+                                    - FIRST_MONTH.getLong(ChronoField.PROLEPTIC_MONTH),
                             months);
         }
 
         long getStart(long number) {
             return months == 0
                     ? Math.multiplyExact(number, millis) + originMillis
-                    : Math.multiplyExact(
-                            LocalDate.of(0, 1, 1).plusMonths(number * months).toEpochDay(), DAY_MILLIS);
+                    : Math.multiplyExact(FIRST_MONTH.plusMonths(number * months).toEpochDay(), DAY_MILLIS);
         }
 
         long countBuckets(long fromMillis, long toMillis) {

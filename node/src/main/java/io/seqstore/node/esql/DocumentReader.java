@@ -22,7 +22,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -153,12 +152,24 @@ final class DocumentReader {
             Object cell = name.equals(Field.INDEX) ? context.getIndex().name() : null;
             return _ -> (_, page) -> CellBlock.ofConstant(type, cell, page);
         }
+        if (!type.isString() && stored.isUntyped()) {
+            // A field past the limit of this index has no doc values.
+            sources.addField(name, stored);
+            return _ -> (_, page) -> {
+                CellBlock texts = StoredValueReader.selectCells(name, DataType.KEYWORD, page);
+                return FieldConversions.convertBlock(
+                        field,
+                        texts,
+                        evaluation,
+                        index -> FieldConversions.parseSourceText((String) texts.getValue(index), type));
+            };
+        }
         if (!type.isString() || MappedFields.isMetadataName(name)) {
-            return createColumnOpener(name, type);
+            return createColumnOpener(field, name);
         }
         sources.addField(name, stored);
         SearchField keyword = findCompleteKeyword(stored);
-        SegmentOpener columnOpener = keyword == null ? null : createColumnOpener(keyword.getName(), type);
+        SegmentOpener columnOpener = keyword == null ? null : createColumnOpener(field, keyword.getName());
         return opened -> {
             if (keyword != null
                     && columnOpener != null
@@ -202,11 +213,18 @@ final class DocumentReader {
         return terms == null || (reader instanceof SegmentLeaf && terms.size() >= 0);
     }
 
-    private SegmentOpener createColumnOpener(String name, DataType type) {
+    private SegmentOpener createColumnOpener(Field field, String name) {
+        DataType type = field.type();
         ValueSource source = ValueSource.resolve(context, name, ValueType.STRING);
         context.reserveBytes(12L * Page.CAPACITY);
-        ValueColumn column = new ValueColumn(type == DataType.DOUBLE ? source.withType(ValueType.DOUBLE) : source);
+        boolean convertsToUnsigned = type == DataType.UNSIGNED_LONG && source.getType() != ValueType.UNSIGNED_LONG;
+        ValueColumn column = convertsToUnsigned
+                ? ValueColumn.ofExactValues(source)
+                : new ValueColumn(type == DataType.DOUBLE ? source.withType(ValueType.DOUBLE) : source);
         boolean scalesDates = type == DataType.DATE_NANOS && source.getType() == ValueType.DATE;
+        boolean roundsIntegers = type == DataType.DOUBLE
+                && context.resolveVariants(name).stream()
+                        .anyMatch(variant -> variant.getKind().isInteger());
         return opened -> {
             column.openSegment(opened);
             if (!column.hasValues()) {
@@ -220,7 +238,17 @@ final class DocumentReader {
                 @Override
                 public CellBlock readBlock(int[] documents, Page page) throws IOException {
                     CellBlock block = readColumn(column, type, dictionary, documents);
-                    return scalesDates ? block.mapNumbers(type, TimeUnit.MILLISECONDS::toNanos) : block;
+                    if (convertsToUnsigned) {
+                        return FieldConversions.convertBlock(
+                                field,
+                                block,
+                                evaluation,
+                                index -> FieldConversions.toUnsigned(column.getNumber(index)));
+                    }
+                    if (roundsIntegers) {
+                        FieldConversions.warnOfRounding(field, block, evaluation);
+                    }
+                    return scalesDates ? FieldConversions.scaleToNanos(field, block, evaluation) : block;
                 }
 
                 @Override

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
@@ -17,6 +18,7 @@ import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -41,6 +43,8 @@ public final class EsqlQuery {
         List<IndexFields> collectFields();
 
         SearchResult executeSearch(ObjectNode body) throws IOException, InterruptedException;
+
+        boolean hasFeatureLevel(int level);
     }
 
     public record IndexFields(IndexMetadata index, MappedFields catalog) {}
@@ -74,7 +78,7 @@ public final class EsqlQuery {
         if (parsedQuery.tree().from() == null) {
             Evaluation evaluation = new Evaluation(task);
             return runSteps(
-                    createPlan(List.of(), false, task, evaluation),
+                    addWarnings(createPlan(List.of(), Set.of(), false, task), evaluation),
                     0,
                     consumer -> consumer.accept(new Page(evaluation, 1)),
                     evaluation);
@@ -111,12 +115,16 @@ public final class EsqlQuery {
                 .createError("Unknown index [" + Location.abbreviateText(requireNonNull(getIndexExpression())) + "]");
     }
 
+    /** @param unsignedNames the fields with signed and unsigned integers that are read as unsigned */
     private Plan createPlan(
-            List<IndexFields> indices, boolean requiresAllFields, SearchTask task, Evaluation evaluation) {
-        List<Field> fields = List.copyOf(FieldResolver.resolveFields(
+            List<IndexFields> indices, Set<String> unsignedNames, boolean requiresAllFields, SearchTask task) {
+        List<Field> fields = FieldResolver.resolveFields(
                         parsedQuery.fieldPatterns(),
                         indices.stream().map(IndexFields::catalog).toList())
-                .values());
+                .values()
+                .stream()
+                .map(field -> unsignedNames.contains(field.name()) ? field.toUnindexed(DataType.UNSIGNED_LONG) : field)
+                .toList();
         int maxHitCount = indices.stream()
                 .mapToInt(entry -> entry.index.settings().get(IndexSettings.MAX_RESULT_WINDOW))
                 .min()
@@ -129,16 +137,53 @@ public final class EsqlQuery {
                 fields,
                 maxHitCount,
                 requiresAllFields);
-        Plan plan = Plan.resolve(definition.encode(), task);
+        return Plan.resolve(definition.encode(), task);
+    }
+
+    private static Plan addWarnings(Plan plan, Evaluation evaluation) {
         plan.warnings.forEach(evaluation::addWarning);
         return plan;
+    }
+
+    /**
+     * No type has both signed and unsigned integers exactly, so such a field is a double. It becomes unsigned if it has no negative
+     * value, and the query needs no arithmetic on it.
+     */
+    private Plan createExactPlan(List<IndexFields> indices, boolean requiresAllFields, Target target, SearchTask task)
+            throws IOException, InterruptedException {
+        Plan plan = createPlan(indices, Set.of(), requiresAllFields, task);
+        Set<String> unsignedNames = new HashSet<>();
+        for (Variable variable : plan.listRequiredVariables(0)) {
+            Field field = variable.field;
+            if (field != null
+                    && field.type() == DataType.DOUBLE
+                    && indices.stream().allMatch(index -> Field.hasOnlyIntegers(field.name(), index.catalog))
+                    && target.hasFeatureLevel(Release.FEATURE_LEVEL_0_5_0)
+                    && !hasNegativeValue(field, target)) {
+                unsignedNames.add(field.name());
+            }
+        }
+        try {
+            return unsignedNames.isEmpty() ? plan : createPlan(indices, unsignedNames, requiresAllFields, task);
+        } catch (StoreException e) {
+            if (e.getStatus() != 400) {
+                throw e;
+            }
+            return plan;
+        }
+    }
+
+    private static boolean hasNegativeValue(Field field, Target target) throws IOException, InterruptedException {
+        ObjectNode body = Json.MAPPER.createObjectNode().put("size", 0).put("track_total_hits", 1);
+        body.putObject("query").putObject("range").putObject(field.name()).put("lt", 0);
+        return target.executeSearch(body).getTotalHits() > 0;
     }
 
     private ResultTable searchIndices(
             List<IndexFields> indices, boolean requiresAllFields, Target target, SearchTask task)
             throws IOException, InterruptedException {
         Evaluation evaluation = new Evaluation(task);
-        Plan plan = createPlan(indices, requiresAllFields, task, evaluation);
+        Plan plan = addWarnings(createExactPlan(indices, requiresAllFields, target, task), evaluation);
         for (Variable variable : plan.listRequiredVariables(0)) {
             if (variable.field != null
                     && variable.type() != DataType.UNSUPPORTED
@@ -171,9 +216,15 @@ public final class EsqlQuery {
                 Page.forEachPage(
                         variables,
                         hits.size(),
-                        row -> RowCollector.readCells(
-                                variables,
-                                new WireReader(hits.get(row).bytes, hits.get(row).offset, hits.get(row).length)),
+                        row -> {
+                            WireReader reader =
+                                    new WireReader(hits.get(row).bytes, hits.get(row).offset, hits.get(row).length);
+                            @Nullable Object[] cells = RowCollector.readCells(variables, reader);
+                            if (reader.hasRemaining()) {
+                                evaluation.mergeWarnings(reader);
+                            }
+                            return cells;
+                        },
                         evaluation,
                         consumer);
             }

@@ -103,6 +103,18 @@ record Field(String name, DataType type, String problem, String indexedName, int
                 .orElse(null);
     }
 
+    /** Returns whether every numeric variant of {@code name} is an integer. A column of signed and unsigned ones is a double. */
+    static boolean hasOnlyIntegers(String name, MappedFields catalog) {
+        return catalog.getVariants(name).stream()
+                .noneMatch(
+                        variant -> variant.kind().isNumber() && !variant.kind().isInteger());
+    }
+
+    /** Returns this field as one that only its rows show, and no query of the index. */
+    Field toUnindexed(DataType newType) {
+        return new Field(name, newType, problem, "", 0);
+    }
+
     /** A query normalizes or rounds its operand for some fields, and a comparison does not. */
     private static boolean hasExactQueries(FieldMapping field) {
         return field.isAggregatable()

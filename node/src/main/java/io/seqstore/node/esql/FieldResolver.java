@@ -47,6 +47,9 @@ final class FieldResolver {
             }
         }
         catalogs.forEach(catalog -> addFlattenedKeys(patterns, catalog, fields));
+        fields.replaceAll((_, field) -> catalogs.stream().anyMatch(catalog -> hasUnrelatedKeyword(field, catalog))
+                ? field.toUnindexed(field.type())
+                : field);
         // An index past its field limit can have values for any name, in a form that only queries read.
         for (MappedFields catalog : catalogs) {
             if (catalog.isLimitReached()) {
@@ -56,6 +59,14 @@ final class FieldResolver {
             }
         }
         return fields;
+    }
+
+    /** Returns whether {@code catalog} lacks the text {@code field}, but has a member of an object with the name of its keyword. */
+    static boolean hasUnrelatedKeyword(Field field, MappedFields catalog) {
+        return !field.indexedName().isEmpty()
+                && !field.hasExactIndex()
+                && catalog.getVariants(field.name()).isEmpty()
+                && !catalog.getVariants(field.indexedName()).isEmpty();
     }
 
     private static void addFlattenedKeys(

@@ -59,7 +59,7 @@ public final class PlannedSearch implements QueryDefinition {
     private static SearchSource createSource(Plan plan, ObjectNode body, long nowMillis) {
         SearchSource source =
                 SearchSource.parse(body.objectNode().<ObjectNode>setAll(body).without(Plan.BODY_KEY), nowMillis);
-        return source.withQueryAndAggregations(
+        return source.toInternal(
                 new PlannedSearch(plan, source.query()),
                 plan.strategy == Plan.Strategy.SCAN
                         ? Aggregations.ofSingle(new ScanAggregation(plan))
@@ -88,7 +88,16 @@ public final class PlannedSearch implements QueryDefinition {
                 checkFlattenedKey(planned, context);
                 actual = Field.findInCatalog(planned.name(), view.catalog());
             }
-            if (actual != null && !planned.merge(actual).equals(planned)) {
+            if (actual != null
+                    && actual.type().isNumber()
+                    && planned.type() == DataType.UNSIGNED_LONG
+                    && planned.indexedName().isEmpty()
+                    && Field.hasOnlyIntegers(planned.name(), view.catalog())) {
+                actual = actual.toUnindexed(DataType.UNSIGNED_LONG);
+            }
+            if (actual != null
+                    ? !planned.merge(actual).equals(planned)
+                    : FieldResolver.hasUnrelatedKeyword(planned, view.catalog())) {
                 throw createStaleFieldError(planned.name());
             }
         }
@@ -120,7 +129,10 @@ public final class PlannedSearch implements QueryDefinition {
                 400, STALE_FIELDS_ERROR_TYPE, "the type of field [" + name + "] changed during the query");
     }
 
-    /** The fetch phase on one shard: encodes each hit as a row of the variables that the later steps need. */
+    /**
+     * The fetch phase on one shard: encodes each hit as a row of the variables that the later steps need. The first row of a
+     * page is followed by the warnings so far, if there are any. Release 0.4.0 reads only the row.
+     */
     public void renderHits(
             List<Hit> hits,
             QueryContext context,
@@ -152,6 +164,9 @@ public final class PlannedSearch implements QueryDefinition {
                     for (int row = 0; row < page.rowCount; row++) {
                         for (CellBlock block : blocks) {
                             block.type.writeCell(block.getCell(row), writer);
+                        }
+                        if (row == 0 && !evaluation.getWarnings().isEmpty()) {
+                            evaluation.writeWarnings(writer);
                         }
                         context.getTask().reserveBytes(2L * writer.getLength());
                         consumer.accept(window.get(row), writer.toByteArray());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.common.Wildcards;
 import io.seqstore.node.ingest.BoundedRegex;
+import java.text.BreakIterator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -33,7 +34,7 @@ final class StringFunctions {
                         "rtrim",
                         String::stripTrailing,
                         "reverse",
-                        text -> new StringBuilder(text).reverse().toString(),
+                        StringFunctions::reverseGraphemes,
                         "to_base64",
                         text -> Base64.getEncoder().encodeToString(text.getBytes(UTF_8)),
                         "from_base64",
@@ -135,6 +136,16 @@ final class StringFunctions {
                                 .toList()));
     }
 
+    private static String reverseGraphemes(String text) {
+        BreakIterator boundaries = BreakIterator.getCharacterInstance(Locale.ROOT);
+        boundaries.setText(text);
+        StringBuilder result = new StringBuilder(text.length());
+        for (int end = boundaries.last(), start; (start = boundaries.previous()) != BreakIterator.DONE; end = start) {
+            result.append(text, start, end);
+        }
+        return result.toString();
+    }
+
     static String joinTexts(List<?> texts, String delimiter) {
         StringJoiner result = new StringJoiner(delimiter);
         texts.forEach(text -> checkLength(result.add((String) text).length()));
@@ -198,7 +209,7 @@ final class StringFunctions {
         }));
     }
 
-    /** {@code $1} stands for a group, and a backslash makes the next character literal. */
+    /** {@code $} and as many digits as form the number of a group stand for it, and a backslash makes the next character literal. */
     private static void appendReplacement(
             String replacement, IntFunction<String> groups, int groupCount, StringBuilder result) {
         for (int index = 0; index < replacement.length(); index++) {
@@ -208,6 +219,13 @@ final class StringFunctions {
                 int number = hasNext ? Character.digit(replacement.charAt(++index), 10) : -1;
                 if (number < 0 || number > groupCount) {
                     throw new IllegalArgumentException("the replacement refers to a group that the pattern lacks");
+                }
+                for (int digit;
+                        index + 1 < replacement.length()
+                                && (digit = Character.digit(replacement.charAt(index + 1), 10)) >= 0
+                                && 10 * number + digit <= groupCount;
+                        index++) {
+                    number = 10 * number + digit;
                 }
                 result.append(groups.apply(number));
             } else {

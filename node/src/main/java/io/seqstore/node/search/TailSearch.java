@@ -200,6 +200,6 @@ public final class TailSearch {
     private static SearchSource createSource(ObjectNode body, List<TailQuery.Range> ranges, long nowMillis) {
         SearchSource source =
                 SearchSource.parse(body.objectNode().<ObjectNode>setAll(body).without(BODY_KEY), nowMillis);
-        return source.withQueryAndAggregations(new TailQuery(source.query(), ranges), source.aggregations());
+        return source.toInternal(new TailQuery(source.query(), ranges), source.aggregations());
     }
 }

@@ -113,6 +113,11 @@ record EsqlEndpoint(SearchService service, Catalog catalog) {
             public SearchResult executeSearch(ObjectNode body) throws IOException, InterruptedException {
                 return targets.executeSearch(service, body, null, task);
             }
+
+            @Override
+            public boolean hasFeatureLevel(int level) {
+                return FeatureLevels.hasLevel(catalog.getMetadataAccess().getMetadata(), level);
+            }
         };
     }
 }

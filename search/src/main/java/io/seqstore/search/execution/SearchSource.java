@@ -99,15 +99,15 @@ public record SearchSource(
         return source;
     }
 
-    /** Returns a search with the same hit order, size and time. */
-    public SearchSource withQueryAndAggregations(QueryDefinition newQuery, Aggregations newAggregations) {
+    /** Returns the search of a tail or an ES|QL query, whose sort keys are internal; see {@link HitOrder#toInternal}. */
+    public SearchSource toInternal(QueryDefinition newQuery, Aggregations newAggregations) {
         return new SearchSource(
                 newQuery,
                 postFilter,
                 highlightQuery,
                 from,
                 size,
-                order,
+                order.toInternal(),
                 searchAfter,
                 totalHitsLimit,
                 terminateAfter,

@@ -105,14 +105,16 @@ public final class MappedFields {
         return ranges;
     }
 
-    /** Returns whether no mapping update has added or changed the field or multi-field {@code path}. Earlier documents would lack its new form. */
+    /** Returns whether no mapping update has added or changed the field or multi-field {@code path}, or the mode of the object that adds it. Earlier documents would lack its new form. */
     public boolean hasOriginalDefinition(String path) {
         String parentPath = Mapping.getParentPath(path);
         FieldMapping parent = explicitMapping.getField(parentPath);
         String definedPath = parent != null && !parent.isObject() ? parentPath : path;
         return versions.get().stream()
-                .allMatch(version ->
-                        Objects.equals(version.getField(definedPath), explicitMapping.getField(definedPath)));
+                .allMatch(version -> Objects.equals(
+                                version.getField(definedPath), explicitMapping.getField(definedPath))
+                        && (version.getField(definedPath) != null
+                                || version.getObjectMode(definedPath) == explicitMapping.getObjectMode(definedPath)));
     }
 
     public DynamicFields getDynamicFields() {

@@ -90,6 +90,14 @@ public final class ValueSource {
         return values == null ? null : values.findConversion(variant);
     }
 
+    /** As {@link #resolve}, but a field without doc values has no values. */
+    public static ValueSource resolveIfSortable(QueryContext context, String name, ValueType unmappedType) {
+        List<SearchField> variants = context.resolveVariants(name);
+        return variants.isEmpty() || variants.getFirst().getMapping().isAggregatable()
+                ? resolve(context, name, unmappedType)
+                : ofUnmappedField(context, name, unmappedType);
+    }
+
     private static ValueSource ofUnmappedField(QueryContext context, String name, ValueType unmappedType) {
         FieldFormat format = context.getFieldTypes().findFormat(name);
         return new ValueSource(

@@ -115,19 +115,6 @@ class KnownSearchBugsIT extends SharedNode {
     }
 
     @Test
-    void tailsAPatternWithATextInItsTimeField() {
-        createIndex("tailed-1", "{}", "{'time':'2027-01-10T10:00:00Z'}");
-        String cursor = rest.sendRequest("POST /tailed-*/_tail {'time_field':'time'}")
-                .required("cursor")
-                .asText();
-        String request = "POST /tailed-*/_tail {'time_field':'time','cursor':'" + cursor + "'}";
-        createIndex("tailed-2", "{}", "{'time':'2027-01-10T10:00:01Z'}");
-        rest.checkResponse(request, 200, "{'hits':[{}]}");
-        createIndex("tailed-3", "{}", "{'time':'Jan 10 10:00:02'}");
-        expectFailure("piped-13", () -> rest.checkResponse(request, 200, "{'hits':[{},{}]}"));
-    }
-
-    @Test
     void searchesOrRefusesALongCharGroup() throws Exception {
         // The StackOverflowError fails the shard's indexing, so the node is not shared.
         try (TestCluster ownCluster = TestCluster.start(1)) {

@@ -8,6 +8,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The request, the formats and the field types of {@code POST /_query}. A single quote stands for a double quote. */
 class EsqlApiIT extends SharedCluster {
@@ -167,6 +169,86 @@ class EsqlApiIT extends SharedCluster {
                         .firstValue("Warning")
                         .orElseThrow())
                 .contains("Field [status] also has values");
+    }
+
+    @Test
+    void keepsSignedAndUnsignedIntegersExactOrWarns() {
+        addDocuments(
+                "spans-1", "{'id':1234567890123456789}", "{'id':1234567890123456790}", "{'id':9223372036854775808}");
+        addDocuments("spans-2", "{'id':[7,1234567890123456789]}");
+        assertRows("FROM spans-1 | WHERE id == 1234567890123456789", "[[1234567890123456789]]");
+        assertRows(
+                "FROM spans-* | STATS c = COUNT(*) BY id | SORT id",
+                "[[1,7],[2,1234567890123456789],[1,1234567890123456790],[1,9223372036854775808]]");
+        assertThat(getWarning("FROM spans-* | LIMIT 9")).isEmpty();
+        assertThat(getWarning("FROM spans-1 | EVAL half = id / 2 | LIMIT 9")).contains("are rounded");
+
+        addDocuments("spans-2", "{'id':-1}");
+        assertRows("FROM spans-* | STATS MIN(id)", "[[-1.0]]");
+        assertThat(getWarning("FROM spans-* | LIMIT 9")).contains("are rounded");
+        assertThat(getWarning("FROM spans-* | WHERE id > 0 | STATS COUNT(*) | LIMIT 9"))
+                .contains("are rounded");
+        addDocuments("measures", "{'value':1}", "{'value':1.5}");
+        assertThat(getWarning("FROM measures | LIMIT 9")).isEmpty();
+    }
+
+    private String getWarning(String query) {
+        JsonResponse response = sendQuery("", query, "");
+        response.requireSuccess();
+        return response.headers().firstValue("Warning").orElse("");
+    }
+
+    @Test
+    void readsAFieldThatIsPastTheLimitOfOneIndex() {
+        createIndex("limited-1", "{'settings':{'index.mapping.total_fields.limit':1}}");
+        addDocuments("limited-1", "{'a':1}");
+        addDocuments("limited-1", "{'a':2,'status':[500,404],'ok':false}", "{'a':3,'status':'none'}");
+        addDocuments("limited-2", "{'a':4,'status':200,'ok':true}");
+        assertRows("FROM limited-* | SORT a", "[[1,null,null],[2,false,[404,500]],[3,null,null],[4,true,200]]");
+        assertRows("FROM limited-* | STATS SUM(status)", "[[1104]]");
+        assertThat(getWarning("FROM limited-* | LIMIT 9")).contains("[status] has values that do not fit");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"unsigned_long, DESC, 0", "long, ASC, 9223372036854775807", "long, DESC, -9223372036854775808"})
+    void sortsNullApartFromTheBoundOfAType(String type, String order, long bound) {
+        String index = "sorted" + bound;
+        createIndex(index, "{'mappings':{'properties':{'v':{'type':'" + type + "'}}}}");
+        addDocuments(index, "{}", "{'v':5}", "{}", "{'v':" + bound + "}", "{}");
+        assertRows("FROM " + index + " | SORT v " + order + " NULLS LAST | LIMIT 2", "[[5],[" + bound + "]]");
+        assertRows(
+                "FROM " + index + " | SORT v " + (order.equals("ASC") ? "DESC" : "ASC") + " NULLS FIRST | LIMIT 4",
+                "[[null],[null],[null],[" + bound + "]]");
+    }
+
+    @Test
+    void filtersAndGroupsATextByTheValuesThatItShows() {
+        addDocuments("searches-1", "{'query':'a'}");
+        createIndex(
+                "searches-2",
+                "{'mappings':{'dynamic_templates':[{'s':{'match_mapping_type':'string','mapping':{'type':'keyword'}}}]}}");
+        addDocuments("searches-2", "{'query':{'keyword':'a'}}");
+        assertRows("FROM searches-* | WHERE query == 'a' | STATS COUNT(*)", "[[1]]");
+        assertRows("FROM searches-* | STATS COUNT(*) BY query | SORT query", "[[1,'a'],[1,null]]");
+
+        createIndex("unmapped", "{'mappings':{'dynamic':false}}");
+        addDocuments("unmapped", "{'message':'a'}");
+        first.client().put("/unmapped/_mapping", "{\"dynamic\":true}").requireSuccess();
+        addDocuments("unmapped", "{'message':'a'}");
+        assertRows("FROM unmapped | KEEP message", "[['a'],['a']]");
+        assertRows("FROM unmapped | WHERE message == 'a' | STATS COUNT(*)", "[[2]]");
+        assertRows("FROM unmapped | STATS COUNT(*) BY message", "[[2,'a']]");
+    }
+
+    @Test
+    void replacesNoDateOutsideTheRangeOfDateNanos() {
+        createIndex("millis", "{'mappings':{'properties':{'time':{'type':'date'}}}}");
+        createIndex("nanos", "{'mappings':{'properties':{'time':{'type':'date_nanos'}}}}");
+        addDocuments(
+                "millis", "{'id':1,'time':['0001-01-01','2027-01-01','9999-12-31']}", "{'id':2,'time':'9999-12-31'}");
+        assertRows("FROM millis, nanos | SORT id | KEEP time", "[['2027-01-01T00:00:00.000Z'],[null]]");
+        assertThat(getWarning("FROM millis, nanos | LIMIT 9")).contains("[time] has values that do not fit");
+        assertThat(getWarning("FROM millis, nanos | STATS MAX(time) | LIMIT 9")).contains("do not fit");
     }
 
     @Test

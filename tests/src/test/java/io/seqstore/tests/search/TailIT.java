@@ -51,6 +51,29 @@ class TailIT {
     }
 
     @Test
+    void tailsIndicesWhoseTimeFieldsHaveOtherTypes() {
+        JsonClient client = cluster.getClient();
+        client.put("/typed-keyword", """
+                {"mappings":{"properties":{"time":{"type":"keyword"}}}}""").requireSuccess();
+        String start = client.post("/typed-*/_tail", Map.of("time_field", "time"))
+                .requireSuccess()
+                .path("cursor")
+                .asText();
+        Map.of("text", "Jan 10 10:00:01", "date", "2027-01-10T10:00:00Z", "keyword", "noon")
+                .forEach((type, time) -> client.post("/typed-" + type + "/_doc?refresh=true", Map.of("time", time))
+                        .requireSuccess());
+
+        assertThat(client.post("/typed-*/_tail", Map.of("time_field", "time", "cursor", start))
+                        .requireSuccess()
+                        .findValuesAsText("_index"))
+                .containsExactly("typed-date", "typed-keyword", "typed-text");
+        assertThat(client.post("/typed-*/_tail", Map.of("time_field", "time"))
+                        .requireSuccess()
+                        .path("hits"))
+                .hasSize(3);
+    }
+
+    @Test
     void deliversEachMatchOnceAcrossFailoversRolloversAndArchiving() throws Exception {
         JsonClient client = cluster.getClient();
         client.put("/_index_template/app", """

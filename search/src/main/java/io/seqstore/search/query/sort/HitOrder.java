@@ -41,6 +41,11 @@ public record HitOrder(List<SortKey> keys, boolean collapses) implements Compara
                 true);
     }
 
+    /** See {@link SortKey#isInternal}. */
+    public HitOrder toInternal() {
+        return new HitOrder(keys.stream().map(SortKey::toInternal).toList(), collapses);
+    }
+
     /** Returns the keys that the request named. */
     public List<SortKey> getRequestedKeys() {
         return collapses ? keys.subList(0, keys.size() - 1) : keys;

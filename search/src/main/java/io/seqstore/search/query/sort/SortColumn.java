@@ -63,9 +63,8 @@ final class SortColumn {
         this.key = key;
         this.context = context;
         this.ids = field.equals("_id") ? new IdReader(context, documentLoader) : null;
-        ValueSource source = ids != null
-                ? ValueSource.ofConstant(context, field, "")
-                : applyNumericType(ValueSource.resolve(context, field, key.resolveType(context.getFieldTypes())));
+        ValueSource source =
+                ids != null ? ValueSource.ofConstant(context, field, "") : applyNumericType(resolveSource(field));
         this.type = source.getType();
         this.sortType = key.resolveType(context.getFieldTypes());
         this.format = new SortValueFormat(key, source.getFormat().withType(sortType));
@@ -95,6 +94,13 @@ final class SortColumn {
                                     "query_shard_exception",
                                     "No mapping found for [" + field + "] in order to sort on"));
         }
+    }
+
+    private ValueSource resolveSource(String field) {
+        ValueType unmappedType = key.resolveType(context.getFieldTypes());
+        return key.isInternal()
+                ? ValueSource.resolveIfSortable(context, field, unmappedType)
+                : ValueSource.resolve(context, field, unmappedType);
     }
 
     /** Converts values only where {@code numeric_type} drops digits, and so makes ties. Others compare by magnitude. */
@@ -199,6 +205,7 @@ final class SortColumn {
     /** In {@code search_after}, the extreme of a 64-bit type cannot be told from an absent value, so the two must tie. */
     private boolean tiesWithMissing(int position) {
         boolean ties = type.isInteger()
+                && !key.isInternal()
                 && type == sortType
                 && ranks[position] == (key.isMissingHighest() ? Long.MAX_VALUE : Long.MIN_VALUE);
         if (ties) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param mode selects one of a document's values: min, max, sum, avg or median
  * @param unmappedType the type if no index has the field; null makes that an error
  * @param numericType the type that the request gives to the sort values
+ * @param isInternal whether no client sees the sort values or pages by them. They then need no common type, an extreme differs from an
+ *     absent value, and a field that cannot be sorted counts as absent.
  */
 public record SortKey(
         String name,
@@ -28,7 +30,8 @@ public record SortKey(
         String mode,
         @Nullable ValueType unmappedType,
         @Nullable ValueType numericType,
-        @Nullable String datePattern) {
+        @Nullable String datePattern,
+        boolean isInternal) {
     public static final String SHARD_DOCUMENT = "_shard_doc";
     static final String SCORE = "_score";
 
@@ -55,9 +58,15 @@ public record SortKey(
                 fields.getNode("numeric_type") == null
                         ? null
                         : parseType(fields.getChoice("numeric_type", "long", "double", "date", "date_nanos")),
-                fields.getString("format"));
+                fields.getString("format"),
+                /* isInternal= */ false);
         fields.rejectUnreadKeys();
         return key;
+    }
+
+    SortKey toInternal() {
+        return new SortKey(
+                name, descending, missingFirst, missingValue, mode, unmappedType, numericType, datePattern, true);
     }
 
     private static ValueType parseType(String typeName) {
@@ -80,7 +89,7 @@ public record SortKey(
 
     /** Returns the type in which responses show the sort values, and in which requests give them. */
     ValueType resolveType(FieldTypes types) {
-        ValueType type = numericType != null ? numericType : types.findSortType(getField());
+        ValueType type = numericType != null || isInternal ? numericType : types.findSortType(getField());
         return type != null ? type : Objects.requireNonNullElse(unmappedType, ValueType.STRING);
     }
 

@@ -1,15 +1,22 @@
 // Searches through the public API, so the viewer's own privileges apply. The form's values are the page's query string.
-import { createElement, fetchJson, formatNumber, getElement, keepNumberText, updateText } from "./page.js";
+import { createElement, fetchJson, fetchResponse, formatNumber, getElement, keepNumberText, updateText } from "./page.js";
 
 /** @typedef {{index: string, query: string, from: string, to: string, time_field: string, follow?: string}} Search */
-/** @typedef {{_index: string, _id: string, _source: object, fields?: object}} Hit */
+/** @typedef {{_index: string, _id: string, _source: object, fields?: object, sort?: any[]}} Hit */
 /** @typedef {{key: number, doc_count: number}} Bucket */
 
 const LINE_COUNT = 200;
 const MAX_FOLLOWED_LINE_COUNT = 2000;
 const CONTEXT_LINE_COUNT = 10;
-/** A query that starts with a pipe continues "FROM index". */
-const PIPED_QUERY = /^\s*(\||FROM\s|ROW\s)/;
+const TIED_LINES_PER_REQUEST = 1000;
+/** A query that starts with a pipe continues "FROM index". In lowercase, "from" and "row" alone are words to search for. */
+const PIPED_QUERIES = [/^\s*(\||FROM\s|ROW\s)/, /^\s*(from\s[^|]*\|(?!\|)|row\s.*=)/is];
+/** Captures the digits after the milliseconds, of a clock time or of a number since the epoch. */
+const SUBMILLISECOND_DIGITS = /(?::\d\d[.,]\d{3}|^\d{10}\.?\d{3}\.?)(\d+)/;
+/** The date and generation that distinguish the indices of a data stream, a rollover alias or a daily series. */
+const SERIES_SUFFIX = /(-\d{4}[.-]\d\d[.-]\d\d)?(-\d{6})?$/;
+/** The position of a line in its file, from "seqstore ingest" and from Filebeat. */
+const POSITION_FIELDS = ["log.line", "log.offset"];
 const MAX_BUCKET_COUNT = 100;
 const REQUEST_TIMEOUT_MILLIS = 60_000;
 const INTERVALS_SECONDS = [1, 5, 10, 30, 60, 300, 600, 1800, 3600, 10_800, 43_200, 86_400];
@@ -33,6 +40,65 @@ function createQuery(search) {
 function sendSearch(search, body, reviver) {
   const path = `/${encodeURIComponent(search.index)}/_search?allow_partial_search_results=false`;
   return fetchJson(path, REQUEST_TIMEOUT_MILLIS, { query: createQuery(search), ...body }, reviver);
+}
+
+/** @param {any} object @param {string} path @returns {any} the value, whether its keys are dotted or nested */
+function findValue(object, path) {
+  return object?.[path] ?? Object.keys(object ?? {}).filter((key) => path.startsWith(`${key}.`))
+    .map((key) => findValue(object[key], path.slice(key.length + 1))).find((value) => value !== undefined);
+}
+
+/** @param {Hit} hit @param {Search} search @returns {string} the time as the server sorts it, or "" */
+function getIndexedTime(hit, search) {
+  const time = hit.fields?.[search.time_field]?.[0] ?? "";
+  return String(time.rawJSON ?? time);
+}
+
+/** @param {Hit} hit @param {Search} search @returns {number} the fraction of a millisecond, which a date field does not keep */
+function parseSubmillisecond(hit, search) {
+  const time = findValue(hit._source, search.time_field) ?? "";
+  return getIndexedTime(hit, search) ? Number(`0.${SUBMILLISECOND_DIGITS.exec(time.rawJSON ?? time)?.[1] ?? 0}`) : 0;
+}
+
+/** @param {Hit[]} hits in the server's order @param {Search} search @param {string} order @returns {Hit[]} */
+function sortBySourceTime(hits, search, order) {
+  return [...Map.groupBy(hits, (hit) => getIndexedTime(hit, search)).values()].flatMap((tiedHits) => tiedHits
+    .sort((left, right) => (parseSubmillisecond(left, search) - parseSubmillisecond(right, search)) * (order === "asc" ? 1 : -1)));
+}
+
+/** @param {Search} search @param {object} body @param {object} bounds of the time @returns {object} */
+function restrictTime(search, body, bounds) {
+  return { ...body, query: { bool: { filter: [body.query, { range: { [search.time_field]: bounds } }] } } };
+}
+
+/** @param {Search} search @param {object} body @returns {Promise<Hit[]>} */
+async function fetchHits(search, body) {
+  return (await sendSearch(search, body, keepNumberText)).hits.hits;
+}
+
+/** @param {Search} search @param {object} body @param {Hit} hit @returns {Promise<Hit[]>} all matches with the indexed time of `hit` */
+async function fetchTiedHits(search, body, hit) {
+  const time = getIndexedTime(hit, search);
+  const request = { ...restrictTime(search, body, { gte: time, lte: time }), size: TIED_LINES_PER_REQUEST };
+  const hits = [];
+  for (let hasMore = true; hasMore && search === currentSearch;) {
+    const page = await fetchHits(search, { ...request, search_after: hits.at(-1)?.sort });
+    hits.push(...page);
+    hasMore = page.length === TIED_LINES_PER_REQUEST;
+  }
+  return hits;
+}
+
+/**
+ * Orders a page by the times of its sources. The server may have omitted lines of the last millisecond that precede those it chose.
+ * @param {Hit[]} hits the response to `body` @param {Search} search @param {object} body @param {string} order @returns {Promise<Hit[]>}
+ */
+async function refinePage(hits, search, body, order) {
+  const lastTime = hits.length === body.size ? getIndexedTime(hits.at(-1), search) : "";
+  const completeHits = lastTime && hits.some((hit) => parseSubmillisecond(hit, search) > 0)
+    ? [...hits.filter((hit) => getIndexedTime(hit, search) !== lastTime), ...await fetchTiedHits(search, body, hits.at(-1))]
+    : hits;
+  return sortBySourceTime(completeHits, search, order).slice(0, body.size);
 }
 
 /** @param {Search} search @param {number} startMillis @param {number} endMillis @returns {Promise<void>} */
@@ -60,10 +126,9 @@ async function renderHistogram(search, startMillis, endMillis) {
 
 /** @param {Hit} hit @param {Search} search @returns {(Node|string)[]} */
 function describeHit(hit, search) {
-  const time = hit.fields?.[search.time_field]?.[0] ?? "";
   const text = hit._source.message ?? hit._source.body?.text;
   const message = typeof text === "string" ? text : JSON.stringify(hit._source);
-  return [createElement("time", {}, [String(time.rawJSON ?? time)]), message];
+  return [createElement("time", {}, [getIndexedTime(hit, search)]), message];
 }
 
 /** @param {Hit} hit @param {Search} search @returns {HTMLElement} */
@@ -85,42 +150,61 @@ function createLine(hit, search) {
   ]);
 }
 
-/** @param {Hit} hit @param {Search} search @param {string} order @returns {Promise<Hit[]>} the next lines of its index */
+/** @param {Hit} hit @param {Search} search @param {string} order @returns {Promise<Hit[]>} the next lines of its series of indices */
 async function fetchNeighbors(hit, search, order) {
-  const filter = [{ term: { _index: hit._index } }];
-  const sort = [{ [search.time_field]: { order, unmapped_type: "date" } }, { _doc: order }];
-  const query = { bool: { filter: [...filter, { ids: { values: [hit._id] } }] } };
-  const [position] = (await sendSearch(search, { query, sort, _source: false }, keepNumberText)).hits.hits;
+  // Each order is exactly the reverse of the other, which does not hold for _doc on several shards.
+  const missing = order === "asc" ? "_first" : "_last";
+  const positionFields = POSITION_FIELDS.filter((field) => typeof findValue(hit._source, field) === "number");
+  const sort = [
+    { [search.time_field]: { order, missing, unmapped_type: "date" } },
+    ...positionFields.map((field) => ({ [field]: { order, missing, unmapped_type: "long" } })),
+    { _index: order }, { _seq_no: order }, { _id: order },
+  ];
+  const query = { bool: { filter: [{ term: { _index: hit._index } }, { ids: { values: [hit._id] } }] } };
+  const [position] = await fetchHits(search, { query, sort, _source: false });
   if (!position) {
     throw new Error("The line has been deleted.");
   }
-  const body = { query: { bool: { filter } }, size: CONTEXT_LINE_COUNT, sort, search_after: position.sort, fields: [search.time_field] };
-  return (await sendSearch(search, body, keepNumberText)).hits.hits;
+  const series = hit._index.replace(SERIES_SUFFIX, (suffix) => suffix.replace(/\d/g, "?"));
+  const body = { query: { wildcard: { _index: series } }, size: CONTEXT_LINE_COUNT, sort, fields: [search.time_field] };
+  const neighbors = await fetchHits(search, { ...body, search_after: position.sort });
+  if (!getIndexedTime(hit, search) || ![hit, ...neighbors].some((line) => parseSubmillisecond(line, search) > 0)) {
+    return neighbors;
+  }
+  const tiedHits = sortBySourceTime(await fetchTiedHits(search, body, hit), search, order);
+  const laterBody = restrictTime(search, body, { [order === "asc" ? "gt" : "lt"]: getIndexedTime(hit, search) });
+  return [
+    ...tiedHits.slice(tiedHits.findIndex((line) => line._index === hit._index && line._id === hit._id) + 1),
+    ...await refinePage(await fetchHits(search, laterBody), search, laterBody, order),
+  ].slice(0, CONTEXT_LINE_COUNT);
 }
 
-/** A failed poll is repeated with the same cursor. @param {Search} search @returns {Promise<void>} */
+/** A failed poll is repeated with the same cursor, or without one. @param {Search} search @returns {Promise<void>} */
 async function followLines(search) {
   const path = `/${encodeURIComponent(search.index)}/_tail`;
   const body = { query: createQuery(search), time_field: search.time_field, fields: [search.time_field], size: LINE_COUNT };
-  let page = await fetchJson(path, REQUEST_TIMEOUT_MILLIS, body, keepNumberText);
+  let page = { hits: [] };
   let lineCount = 0;
-  let failure = "";
   while (search === currentSearch) {
+    let failure = "";
+    try {
+      const request = page.cursor ? { ...body, size: 1000, wait: "5s", cursor: page.cursor } : body;
+      page = await fetchJson(path, REQUEST_TIMEOUT_MILLIS, request, keepNumberText);
+    } catch (error) {
+      failure = error.message;
+      page = { hits: [], cursor: page.cursor };
+    }
+    if (search !== currentSearch) {
+      return;
+    }
     const lines = getElement("lines");
-    lines.prepend(...page.hits.map((hit) => createLine(hit, search)).reverse());
+    lines.prepend(...sortBySourceTime(page.hits, search, "asc").map((hit) => createLine(hit, search)).reverse());
     [...lines.children].slice(MAX_FOLLOWED_LINE_COUNT).forEach((line) => line.remove());
     lineCount += page.hits.length;
     updateText("error", failure);
     updateText("summary", `Following: ${formatNumber(lineCount)} lines`
       + (lineCount > MAX_FOLLOWED_LINE_COUNT ? `, the last ${formatNumber(MAX_FOLLOWED_LINE_COUNT)} shown` : ""));
     await new Promise((resolve) => setTimeout(resolve, page.has_more ? 0 : 500));
-    try {
-      page = await fetchJson(path, REQUEST_TIMEOUT_MILLIS, { ...body, size: 1000, wait: "5s", cursor: page.cursor }, keepNumberText);
-      failure = "";
-    } catch (error) {
-      failure = error.message;
-      page = { hits: [], cursor: page.cursor };
-    }
   }
 }
 
@@ -136,11 +220,13 @@ async function renderTable(search) {
   const source = `FROM ${search.index.split(",").map((name) => JSON.stringify(name.trim())).join(", ")} `;
   const query = (search.query.trim().startsWith("|") ? source : "") + search.query;
   const filter = createQuery({ ...search, query: "" });
-  const { columns, values } = await fetchJson("/_query", REQUEST_TIMEOUT_MILLIS, { query, filter }, keepNumberText);
+  const { result: { columns, values }, warnings } = await fetchResponse("/_query", REQUEST_TIMEOUT_MILLIS, { query, filter }, keepNumberText);
   if (search !== currentSearch) {
     return;
   }
-  updateText("summary", `${formatNumber(values.length)} rows`);
+  const range = /^\s*row\s/i.test(query) ? "" : (search.from && ` from ${search.from}`) + (search.to && ` to ${search.to}`);
+  updateText("summary", `${formatNumber(values.length)} rows` + (range && `, of the lines with ${search.time_field}${range}`));
+  updateText("warnings", warnings.join(". "));
   getElement("table").append(createElement("table", {}, [
     createElement("tr", {}, columns.map((column) => createElement("th", {}, [column.name]))),
     ...values.map((row) => createElement("tr", {}, row.map((value, index) => createCell(columns[index].name, value)))),
@@ -162,20 +248,17 @@ async function countUndatedLines(search) {
 /** @param {Search} search @returns {Promise<void>} */
 async function renderResults(search) {
   const field = search.time_field;
+  const sort = [{ [field]: { order: "desc", unmapped_type: "date" } }, { _doc: "desc" }];
+  const body = { query: createQuery(search), size: LINE_COUNT, sort, fields: [field] };
   const [response, undatedCount] = await Promise.all([
-    sendSearch(search, {
-      size: LINE_COUNT,
-      track_total_hits: true,
-      sort: [{ [field]: { order: "desc", unmapped_type: "date" } }, { _doc: "desc" }],
-      fields: [field],
-      aggs: { times: { stats: { field } } },
-    }, keepNumberText),
+    sendSearch(search, { ...body, track_total_hits: true, aggs: { times: { stats: { field } } } }, keepNumberText),
     countUndatedLines(search),
   ]);
+  const hits = await refinePage(response.hits.hits, search, body, "desc");
   if (search !== currentSearch) {
     return;
   }
-  const { hits, total } = response.hits;
+  const { total } = response.hits;
   const selection = hits.every((hit) => hit.fields?.[field]) ? `the newest ${hits.length}` : hits.length;
   updateText("summary", `${formatNumber(total.value)} lines` + (total.value > hits.length ? `, ${selection} shown` : ""));
   updateText("undated", undatedCount === 0 ? "" : `${formatNumber(undatedCount)} lines have no ${field}. `
@@ -197,14 +280,15 @@ function loadSearch() {
       input.value = parameters.get(input.name) ?? input.defaultValue;
     }
   }
-  ["error", "undated", "histogram", "histogram-axis", "lines", "table"].forEach((id) => updateText(id, ""));
+  ["error", "warnings", "undated", "histogram", "histogram-axis", "lines", "table"].forEach((id) => updateText(id, ""));
   updateText("summary", "Searching");
   getElement("histogram").hidden = true;
   getElement("results").hidden = !parameters.has("index");
   const search = /** @type {Search} */ (Object.fromEntries(new FormData(form)));
   currentSearch = search;
   if (parameters.has("index")) {
-    const render = PIPED_QUERY.test(search.query) ? renderTable : search.follow ? followLines : renderResults;
+    const render = PIPED_QUERIES.some((pattern) => pattern.test(search.query)) ? renderTable
+      : search.follow ? followLines : renderResults;
     render(search).catch((error) => {
       if (search === currentSearch) {
         getElement("results").hidden = !getElement("lines").hasChildNodes();
@@ -219,6 +303,11 @@ form.addEventListener("submit", (event) => {
   event.preventDefault();
   history.pushState(null, "", `?${new URLSearchParams(new FormData(form))}`);
   loadSearch();
+});
+form.elements.follow.addEventListener("change", () => {
+  if (new URLSearchParams(location.search).has("index")) {
+    form.requestSubmit();
+  }
 });
 addEventListener("popstate", loadSearch);
 addEventListener("pageshow", loadSearch);

@@ -47,11 +47,20 @@ export function keepNumberText(key, value, context) {
 }
 
 /**
- * Throws an error that names the cause unless a successful response arrives within `timeoutMillis`.
+ * Returns the body of {@link fetchResponse}.
  * @param {string} path @param {number} timeoutMillis @param {object} [body]
  * @param {typeof keepNumberText} [reviver] @returns {Promise<any>}
  */
 export async function fetchJson(path, timeoutMillis, body, reviver) {
+  return (await fetchResponse(path, timeoutMillis, body, reviver)).result;
+}
+
+/**
+ * Throws an error that names the cause unless a successful response arrives within `timeoutMillis`.
+ * @param {string} path @param {number} timeoutMillis @param {object} [body]
+ * @param {typeof keepNumberText} [reviver] @returns {Promise<{result: any, warnings: string[]}>}
+ */
+export async function fetchResponse(path, timeoutMillis, body, reviver) {
   const options = body ? { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) } : {};
   let response;
   let result;
@@ -66,5 +75,5 @@ export async function fetchJson(path, timeoutMillis, body, reviver) {
   if (!response.ok) {
     throw new Error(result.error?.reason ?? `status ${response.status}`);
   }
-  return result;
+  return { result, warnings: [...(response.headers.get("Warning") ?? "").matchAll(/"([^"]*)"/g)].map((match) => match[1]) };
 }

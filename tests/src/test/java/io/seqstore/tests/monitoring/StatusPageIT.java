@@ -4,13 +4,20 @@ import static io.seqstore.tests.Polling.retryUntilSuccess;
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -158,6 +165,98 @@ class StatusPageIT {
         submitQuery("| STATS lines = COUNT(*) BY start = LEFT(message, 11) | SORT lines DESC");
         browser.waitForText("#summary", "2 rows");
         assertThat(browser.getText("#table")).containsSubsequence("100", "<img src=x>", "1", "late failed");
+    }
+
+    @Test
+    void ordersLinesAcrossShardsRolloversAndWithinAMillisecond() {
+        String second = "2020-01-01T00:00:00";
+        writeNumberedLines(
+                "logs",
+                IntStream.range(0, 100).boxed().toList(),
+                number -> Map.of("@timestamp", second, "log", Map.of("line", number)));
+        assertThat(showSurroundingLines("logs", 50)).containsExactlyElementsOf(listDescending(60, 21));
+
+        client.put("/tied", "{\"settings\": {\"number_of_shards\": 3}}").requireSuccess();
+        writeNumberedLines("tied", IntStream.range(0, 11).boxed().toList(), _ -> Map.of("@timestamp", second));
+        for (int number = 0; number < 3; number++) {
+            assertThat(showSurroundingLines("tied", number))
+                    .containsExactlyInAnyOrderElementsOf(listDescending(10, 11));
+        }
+
+        client.put("/_index_template/app", "{\"index_patterns\": [\"app*\"], \"data_stream\": {}}")
+                .requireSuccess();
+        IntFunction<Map<String, Object>> millis = number -> Map.of("@timestamp", second + ".%03dZ".formatted(number));
+        writeNumberedLines("app", listDescending(49, 50), millis);
+        client.post("/app/_rollover").requireSuccess();
+        writeNumberedLines("app", listDescending(99, 50), millis);
+        writeNumberedLines("app-other", List.of(45), millis);
+        assertThat(showSurroundingLines("app*", 49)).containsExactlyElementsOf(listDescending(59, 21));
+
+        List<Integer> shuffled = new ArrayList<>(listDescending(299, 300));
+        Collections.shuffle(shuffled, new Random(1));
+        writeNumberedLines("micros", shuffled, number -> Map.of("@timestamp", second + ".%06dZ".formatted(7 * number)));
+        assertThat(showSurroundingLines("micros", 143)).containsExactlyElementsOf(listDescending(153, 21));
+        submitQuery("");
+        browser.waitForText("#summary", "300 lines");
+        assertThat(parseLineNumbers("#lines")).containsExactlyElementsOf(listDescending(299, 200));
+    }
+
+    @Test
+    void followsAnIndexThatIsCreatedLaterAndQualifiesAPipedResult() {
+        browser.openPage(client.getBaseUrl() + "/_ui/logs?index=later&follow=on", DESKTOP_WIDTH);
+        browser.waitForText("#error", "no such index [later]");
+        client.post("/later/_doc", Map.of("@timestamp", Instant.now().toString()))
+                .requireSuccess();
+        browser.waitForText("#summary", "Following: 1 lines");
+        assertThat(browser.getText("#error")).isEmpty();
+        browser.runScript("document.forms[0].follow.click()");
+        waitUntil("following has ended", () -> browser.getText("#summary").equals("1 lines"));
+
+        submitQuery("from later | keep @timestamp");
+        browser.waitForText("#summary", "1 rows, of the lines with @timestamp from now-1h");
+        assertThat(browser.getText("#warnings")).contains("default limit of [1000]");
+        submitQuery("from later");
+        browser.waitForText("#summary", "0 lines");
+    }
+
+    private static List<Integer> listDescending(int first, int count) {
+        return IntStream.iterate(first, number -> number - 1)
+                .limit(count)
+                .boxed()
+                .toList();
+    }
+
+    /** The ids spread the lines over the shards. */
+    private void writeNumberedLines(String index, List<Integer> numbers, IntFunction<Map<String, Object>> fields) {
+        String bulk = numbers.stream()
+                .map(number -> "{\"create\": {\"_id\": \"" + number + "\"}}\n"
+                        + Json.MAPPER
+                                .<ObjectNode>valueToTree(fields.apply(number))
+                                .put("message", "line " + number) + "\n")
+                .collect(Collectors.joining());
+        assertThat(client.post("/" + index + "/_bulk?refresh=true", bulk)
+                        .requireSuccess()
+                        .path("errors")
+                        .asBoolean())
+                .isFalse();
+    }
+
+    private List<Integer> showSurroundingLines(String index, int number) {
+        browser.openPage(
+                client.getBaseUrl() + "/_ui/logs?from=&index=" + index + "&query=message:" + number, DESKTOP_WIDTH);
+        browser.waitForText("#summary", "1 lines");
+        browser.runScript(
+                "const line = document.querySelector('#lines details'); line.open = true; line.querySelector('button').click()");
+        browser.waitForText(".context .selected", "line " + number);
+        return parseLineNumbers(".context");
+    }
+
+    private List<Integer> parseLineNumbers(String selector) {
+        return Pattern.compile("line (\\d+)")
+                .matcher(browser.getText(selector))
+                .results()
+                .map(match -> Integer.valueOf(match.group(1)))
+                .toList();
     }
 
     @Test

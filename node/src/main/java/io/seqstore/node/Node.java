@@ -168,6 +168,7 @@ public final class Node implements AutoCloseable {
         resources.push(adminService);
         ArchiveHandlers.registerHandlers(peers, archivedShards, searchService::getSearchCpuNanos);
         searchService.registerMetrics(metricsRegistry);
+        indexingService.registerMetrics(metricsRegistry);
         controller.addListener(searchService::observeMetadata);
         NodeMetrics.registerMetrics(metricsRegistry, shards, adminService, controller::getMetadata);
     }

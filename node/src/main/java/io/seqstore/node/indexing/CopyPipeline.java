@@ -375,6 +375,10 @@ final class CopyPipeline implements DerivedData {
             Runnable event = runWork(task, opened, work);
             postEvent(() -> {
                 pipeline.slots.releaseThread(task.getPriority());
+                if (opened != null) {
+                    pipeline.metrics.recordWork(
+                            opened.index().pollWork(), copyRole.role().sourceNode() != null);
+                }
                 event.run();
             });
         });

@@ -41,6 +41,7 @@ final class IndexingPipeline implements AutoCloseable {
     final TailBudget<CopyPipeline> tails;
     final BuildMemory buildMemory;
     final DiskBudget diskBudget;
+    final IndexingMetrics metrics = new IndexingMetrics();
 
     /** When a task last added operations to an index. Any thread may read it. */
     volatile long lastExtensionNanos = System.nanoTime();

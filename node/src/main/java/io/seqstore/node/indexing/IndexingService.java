@@ -1,5 +1,6 @@
 package io.seqstore.node.indexing;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.DiskBudget;
 import io.seqstore.common.MappingBudget;
 import io.seqstore.common.ShardId;
@@ -138,6 +139,10 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     /** Returns the executor on which threads that must not block call {@link #acquireView}. */
     public Executor getViewExecutor() {
         return pipeline.pool.getViewExecutor();
+    }
+
+    public void registerMetrics(PrometheusRegistry registry) {
+        pipeline.metrics.registerMetrics(registry);
     }
 
     public FieldTypeService getFieldTypes() {

@@ -198,11 +198,18 @@ final class IndexExtender {
      */
     private OpenTail fillTail(@Nullable OpenTail previous, long firstSeqNo, long toSeqNo) throws IOException {
         OpenTail filled = previous;
-        while (filled == null || !filled.appendOperations(getVisibleSeqNo(), toSeqNo)) {
+        while (filled == null || !extendTail(filled, toSeqNo)) {
             IOUtils.close(filled);
             filled = new OpenTail(firstSeqNo, source, verifier, rangeIndexer.getResources());
         }
         return filled;
+    }
+
+    private boolean extendTail(OpenTail extended, long toSeqNo) throws IOException {
+        int previousCount = extended.getDocumentCount();
+        boolean isValid = extended.appendOperations(getVisibleSeqNo(), toSeqNo);
+        rangeIndexer.counters.parsedDocumentCount.addAndGet(extended.getDocumentCount() - previousCount);
+        return isValid;
     }
 
     private void publishTail(OpenTail filled) throws IOException {

@@ -152,6 +152,7 @@ public final class IndexMerger {
         try (SegmentReferences references = new SegmentReferences()) {
             SegmentLeaf merged = new SegmentMerge(inputs).writeSegment(directory);
             List<SegmentLeaf> outputs = merged == null ? List.of() : List.of(references.addReference(merged));
+            rangeIndexer.counters.mergedDocumentCount.addAndGet(merged == null ? 0 : merged.maxDoc());
             // The inputs may have gained deletions since they were selected.
             replaceSegments(
                     inputs,

@@ -81,6 +81,10 @@ final class OpenTail implements Closeable {
         version = new Version(null, firstSeqNo - 1, new long[0], 0);
     }
 
+    int getDocumentCount() {
+        return builder.getDocumentCount();
+    }
+
     Version getVersion() {
         return version;
     }
@@ -117,6 +121,7 @@ final class OpenTail implements Closeable {
                 SegmentBuilder _ = builder.reopen()) {
             indexer.adaptBatchSize(operationCount, builder);
             if (builder.getDocumentCount() > 0) {
+                indexer.counters.writtenSegmentCount.incrementAndGet();
                 segments.add(references.addReference(directory.writeSegment(
                         builder.getDocumentCount(), firstSeqNo, version.lastSeqNo, builder::writeFieldsWithinLimit)));
                 verifier.recordLocalSegment(segments.getFirst(), hasUntypedValues);

@@ -43,6 +43,8 @@ final class RangeIndexer {
     /** The segments of a range, the versions that it superseded, and the undecided fields that it assumes. */
     record Result(List<SegmentLeaf> segments, LongArrayList deletedSeqNos, List<FieldProposal> proposals) {}
 
+    final WorkCounters counters = new WorkCounters();
+
     private final IndexDirectory directory;
     private final OperationSource source;
     private final IndexResources resources;
@@ -108,6 +110,8 @@ final class RangeIndexer {
                 long firstSeqNo = cursor.getNextSeqNo();
                 adaptBatchSize(parseOperations(cursor, parser, builder), builder);
                 if (builder.getDocumentCount() > 0) {
+                    counters.parsedDocumentCount.addAndGet(builder.getDocumentCount());
+                    counters.writtenSegmentCount.incrementAndGet();
                     segments.add(references.addReference(directory.writeSegment(
                             builder.getDocumentCount(),
                             firstSeqNo,

@@ -89,6 +89,11 @@ public final class ShardIndex implements Closeable {
         return tail == null ? 0 : tail.heapBytes();
     }
 
+    /** Returns the work since the previous call. */
+    public WorkCounters.Work pollWork() {
+        return rangeIndexer.counters.pollWork();
+    }
+
     /** Returns the defect that a search or a merge found, if any. */
     public @Nullable CorruptDataException getCorruption() {
         return directory.getCorruption();

@@ -32,6 +32,9 @@ class SearchIndexIT {
     /** Other tests must detect damage without the scrub. */
     private static final String FREQUENT_SCRUB = "frequent-scrub";
 
+    /** Each node has one primary, and gets one back after a restart. */
+    private static final String BALANCING = "balancing";
+
     private final Random random = new Random(1);
     private final Map<Integer, Integer> valuesById = new HashMap<>();
     private final List<String> replicas = new ArrayList<>();
@@ -41,14 +44,15 @@ class SearchIndexIT {
     @BeforeEach
     void startCluster(TestInfo test) throws Exception {
         boolean largeBatches = test.getTags().contains(LARGE_BATCHES);
+        boolean balancing = test.getTags().contains(BALANCING);
         cluster = TestCluster.builder(3)
-                .withSetting("cluster.rebalance.delay", "-1")
+                .withSetting("cluster.rebalance.delay", balancing ? "1s" : "-1")
                 .withSetting("indexing.memory_limit", largeBatches ? "1gb" : "1mb")
                 .withSetting("indexing.max_delay", largeBatches ? "1h" : "1s")
                 .withSetting("storage.scrub.interval", test.getTags().contains(FREQUENT_SCRUB) ? "500ms" : "1h")
                 .start();
         cluster.getClient()
-                .put("/logs", "{\"settings\":{\"number_of_shards\":1}}")
+                .put("/logs", Map.of("settings", Map.of("number_of_shards", balancing ? 3 : 1)))
                 .requireSuccess();
         cluster.waitForGreen();
         primary = cluster.findPrimaryNode("logs", 0);
@@ -168,6 +172,28 @@ class SearchIndexIT {
 
     @Test
     @Tag(LARGE_BATCHES)
+    @Tag(BALANCING)
+    void aReturningPrimaryPullsTheTailOfItsPredecessor() throws Exception {
+        JsonClient client = cluster.getClient(replicas.getFirst());
+        cluster.killNodes(primary);
+        writeDocuments(9);
+        Polling.waitUntil("the new primaries have all documents in their tails", () -> {
+            JsonNode response = client.get("/logs/_count").requireSuccess();
+            return response.get("count").asInt() == valuesById.size();
+        });
+
+        cluster.startNodes(primary);
+
+        // No search or delay makes a copy write a segment, and one that it built would have another name.
+        Polling.waitUntil("the handoff has given all copies a segment", this::replicasShareASegment);
+        assertThat(countParsedDocuments(primary)).isZero();
+        assertThat(replicas.stream().mapToDouble(this::countParsedDocuments).sum())
+                .isGreaterThanOrEqualTo(valuesById.size());
+        cluster.getDataNodeNames().forEach(this::assertSearchResult);
+    }
+
+    @Test
+    @Tag(LARGE_BATCHES)
     void aNewCopyReceivesTheFinishedSegments() throws Exception {
         writeDocuments(10);
         waitForCompaction(List.of(primary));
@@ -242,6 +268,16 @@ class SearchIndexIT {
                     .post("/logs/_search?allow_partial_search_results=false&preference=_only_nodes:" + nodeName, search)
                     .requireSuccess();
         });
+    }
+
+    private double countParsedDocuments(String nodeName) {
+        return cluster.getClient(nodeName)
+                .get("/metrics")
+                .text()
+                .lines()
+                .filter(line -> line.startsWith("seqstore_indexing_parsed_documents_total"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+                .sum();
     }
 
     private boolean hasReportedDamage(String nodeName) {

@@ -31,10 +31,7 @@ public final class IndexingPlanner {
     /** For a refresh, a replica indexes fewer operations sooner than it can pull them. */
     public static final int MIN_PULLED_OPERATIONS = 1000;
 
-    /** The longest takeover. */
-    static final long TAKEOVER_TIMEOUT_NANOS = SECONDS.toNanos(2);
-
-    /** A search waits for a takeover for about as long as indexing would take, since the old primary may have been too slow. */
+    /** A caller waits for a takeover for about as long as indexing would take, since the old primary may have been too slow. */
     private static final long TAKEOVER_NANOS_PER_OPERATION = MICROSECONDS.toNanos(5);
 
     private static final long MIN_TAKEOVER_WAIT_NANOS = MILLISECONDS.toNanos(50);
@@ -248,7 +245,7 @@ public final class IndexingPlanner {
         boolean demoted =
                 role.inSync() && role.sourceNode() == null && observed.role().sourceNode() != null;
         successorDeadlineNanos =
-                demoted ? OptionalLong.of(observed.nowNanos() + TAKEOVER_TIMEOUT_NANOS) : OptionalLong.empty();
+                demoted ? OptionalLong.of(observed.nowNanos() + PULL_TIMEOUT_NANOS) : OptionalLong.empty();
         successorSeqNo = demoted
                         && index != null
                         && voids.countOperations(index.sealedSeqNo(), index.indexedSeqNo()) > MIN_PULLED_OPERATIONS
@@ -272,8 +269,8 @@ public final class IndexingPlanner {
         }
         observeVoids(observed, index);
         long unindexedCount = countUnindexed(observed, index);
-        long deadlineNanos = takeoverDeadlineNanos.orElse(observed.nowNanos() + TAKEOVER_TIMEOUT_NANOS);
-        if (observed.demand().viewSeqNo() != Demand.NONE) {
+        long deadlineNanos = takeoverDeadlineNanos.orElse(observed.nowNanos() + PULL_TIMEOUT_NANOS);
+        if (observed.demand().viewSeqNo() != Demand.NONE || isSealRequested(observed, index)) {
             long waitNanos = MIN_TAKEOVER_WAIT_NANOS + TAKEOVER_NANOS_PER_OPERATION * unindexedCount;
             deadlineNanos = observed.nowNanos() + Math.min(deadlineNanos - observed.nowNanos(), waitNanos);
         }

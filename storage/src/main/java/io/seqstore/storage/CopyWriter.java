@@ -60,18 +60,37 @@ final class CopyWriter implements Closeable {
     /** Commits everything appended so far, after which the copy needs no earlier log record. Returns the manifest without its tail. */
     synchronized Manifest flush() {
         guard.runMutation(() -> {
-            if (log.getPinnedPosition() != LoggedState.NO_POSITION
-                    || !log.getState().equals(manifest.state())
-                    || !history.getFiles().equals(manifest.files())) {
+            if (hasUncommittedChange()) {
                 commitManifest(appender::sync);
             }
         });
         return manifest;
     }
 
+    private boolean hasUncommittedChange() {
+        return log.getPinnedPosition() != LoggedState.NO_POSITION
+                || !log.getState().equals(manifest.state())
+                || !history.getFiles().equals(manifest.files());
+    }
+
     /** Flushes, and releases the descriptor and heap of the last segment. */
     synchronized void flushIdle() {
-        guard.runMutation(() -> commitManifest(appender::releaseWriter));
+        guard.runMutation(() -> {
+            if (hasUncommittedChange()) {
+                commitManifest(appender::releaseWriter);
+                return;
+            }
+            // Only the view of the last segment changes, so the stored manifest remains valid.
+            appender.releaseWriter();
+            publishSegments(0);
+            manifest = new Manifest(
+                    manifest.state(),
+                    manifest.walPosition(),
+                    manifest.liveDocumentCount(),
+                    manifest.received(),
+                    history.getFiles(),
+                    List.of());
+        });
     }
 
     /** Flushes, and directs later batches to a new segment, so that the files of the result no longer change. */
@@ -258,8 +277,7 @@ final class CopyWriter implements Closeable {
     private void writeBatchesThrough(long checkpoint) throws IOException {
         List<Batch> batches = history.getUnwrittenBatches(0, checkpoint, Long.MAX_VALUE);
         if (context.canWriteColumnFormat()) {
-            // Sealing copies the rest of a segment in which it ends.
-            appender.setSegmentBytes((int) Math.min(
+            appender.prepareForSealing((int) Math.min(
                     context.config.segmentBytes(),
                     context.config.sealingPolicy().limit().encodedBytes()));
         }

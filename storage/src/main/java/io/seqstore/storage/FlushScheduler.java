@@ -11,6 +11,9 @@ final class FlushScheduler {
     /** A copy whose state has not changed for this long is flushed, and releases its descriptor and heap. */
     private static final long IDLE_MILLIS = 30_000;
 
+    /** Under load, selections follow each other within milliseconds. */
+    private static final long IDLE_SCAN_INTERVAL_MILLIS = 200;
+
     /** A selection scans all copies, so among many it returns several flushes, which may run concurrently. */
     private static final int SCANNED_COPIES_PER_FLUSH = 100;
 
@@ -24,6 +27,7 @@ final class FlushScheduler {
 
     private final StorageContext context;
     private final Map<StoredCopy, Activity> activities = new WeakHashMap<>();
+    private long idleScanMillis = -IDLE_SCAN_INTERVAL_MILLIS;
 
     FlushScheduler(StorageContext context) {
         this.context = context;
@@ -58,11 +62,16 @@ final class FlushScheduler {
                     .<Runnable>map(ranked -> ranked.copy::flush)
                     .toList();
         }
-        return copies.stream()
+        if (Math.abs(nowMillis - idleScanMillis) < IDLE_SCAN_INTERVAL_MILLIS) {
+            return List.of();
+        }
+        List<Runnable> flushes = copies.stream()
                 .filter(copy -> hasBecomeIdle(copy, nowMillis))
                 .limit(maxCount)
                 .<Runnable>map(copy -> copy.writer::flushIdle)
                 .toList();
+        idleScanMillis = flushes.isEmpty() ? nowMillis : idleScanMillis;
+        return flushes;
     }
 
     /** Reads each rank once, because other threads change them. Equal ranks keep their order. */

@@ -56,7 +56,7 @@ public final class Batch {
     private final int keysOffset;
     private final SourceBlocks sources;
 
-    private Batch(byte[] buffer, int offset, int length, @Nullable BlockLoader loader) {
+    private Batch(byte[] buffer, int offset, int length, @Nullable BlockLoader loader, boolean areBlocksVerified) {
         this.buffer = buffer;
         this.offset = offset;
         metadataOnly = loader != null;
@@ -77,7 +77,7 @@ public final class Batch {
             columns[index] = PackedColumn.readFrom(reader, operationCount);
         }
         keysOffset = reader.skipBytes(reader.readVarInt());
-        sources = SourceBlocks.readFrom(reader, loader, metadataLength);
+        sources = SourceBlocks.readFrom(reader, loader, metadataLength, areBlocksVerified);
     }
 
     private static List<RequestId> readRequestIds(WireReader reader) {
@@ -94,12 +94,17 @@ public final class Batch {
 
     /** Verifies all checksums, or throws {@link CorruptDataException}. The batch shares {@code buffer}. */
     public static Batch wrap(byte[] buffer, int offset, int length) {
-        return new Batch(buffer, offset, length, null);
+        return new Batch(buffer, offset, length, null, /* areBlocksVerified= */ false);
+    }
+
+    /** Decodes the result of {@link #detachEncoding}, without loading its blocks into the processor's cache to verify them again. */
+    public static Batch wrapDetachedEncoding(byte[] encoding) {
+        return new Batch(encoding, 0, peekEncodedLength(encoding, 0), null, /* areBlocksVerified= */ true);
     }
 
     /** Wraps at least the first {@link #getMetadataLength} bytes of a batch. Blocks are loaded and verified on use. */
     public static Batch wrapMetadata(byte[] buffer, int offset, int length, BlockLoader loader) {
-        return new Batch(buffer, offset, length, loader);
+        return new Batch(buffer, offset, length, loader, /* areBlocksVerified= */ false);
     }
 
     /** As {@link #wrap}; the batch shares the reader's array. */

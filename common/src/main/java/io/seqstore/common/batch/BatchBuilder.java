@@ -117,6 +117,11 @@ public final class BatchBuilder {
         return this;
     }
 
+    /** Compresses rows for speed instead of size, because sealing will replace the batch. */
+    public void markTemporary() {
+        sources.markTemporary();
+    }
+
     /** See {@link SourceBlocks.Builder#addBlocks}. */
     public int addBlocks(SourceBlocks blocks) {
         return sources.addBlocks(blocks);

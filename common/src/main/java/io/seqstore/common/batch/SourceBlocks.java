@@ -98,17 +98,18 @@ public final class SourceBlocks {
 
     /** Verifies the checksums. The result shares the reader's array. */
     public static SourceBlocks readFrom(WireReader reader) {
-        return readFrom(reader, null, 0);
+        return readFrom(reader, null, 0, /* isVerified= */ false);
     }
 
     /** With a {@code loader}, reads only the table; the first block is at {@code firstBlockOffset} for the loader. */
-    static SourceBlocks readFrom(WireReader reader, @Nullable BlockLoader loader, int firstBlockOffset) {
+    static SourceBlocks readFrom(
+            WireReader reader, @Nullable BlockLoader loader, int firstBlockOffset, boolean isVerified) {
         List<Block> blocks = reader.readList(Block::readEntry);
         int offset = loader == null ? reader.getPosition() : firstBlockOffset;
         byte[] buffer = loader == null ? reader.getBuffer() : null;
         for (int index = 0; index < blocks.size(); index++) {
             Block entry = blocks.get(index);
-            if (buffer != null) {
+            if (buffer != null && !isVerified) {
                 Checksums.verifyCrc32c(
                         buffer,
                         reader.skipBytes(entry.storedLength()),
@@ -190,6 +191,7 @@ public final class SourceBlocks {
         private final List<Block> blocks = new ArrayList<>();
         private final WireWriter payload;
         private final WireWriter sourceLengths = new WireWriter(0);
+        private boolean isTemporary;
         private int pendingSourceCount;
         private int sourceCount;
 
@@ -222,6 +224,11 @@ public final class SourceBlocks {
             return firstSourceIndex;
         }
 
+        /** See {@link BatchBuilder#markTemporary}. */
+        void markTemporary() {
+            isTemporary = true;
+        }
+
         void addBlock(Block block) {
             closeBlock();
             blocks.add(block);
@@ -247,7 +254,9 @@ public final class SourceBlocks {
             int rawLength = payload.getLength();
             byte[] stored = rawLength < MIN_COMPRESSED_BLOCK_BYTES
                     ? payload.toByteArray()
-                    : BlockCodec.compressBlock(payload.getBuffer(), rawLength);
+                    : isTemporary
+                            ? BlockCodec.compressBlockFast(payload.getBuffer(), rawLength)
+                            : BlockCodec.compressBlock(payload.getBuffer(), rawLength);
             blocks.add(Block.ofRows(pendingSourceCount, rawLength, stored));
             payload.clear();
             sourceLengths.clear();

@@ -36,6 +36,7 @@ public final class ClusterMetadata {
 
     private final IndexTable indices;
     private final TreePMap<ShardId, ShardMetadata> shards;
+    private final ShardCache shardCache = new ShardCache();
     private final AssignmentTable assignments;
     private final TreePMap<EntryKey, MetadataEntry> entries;
     private final TreePMap<String, Long> jsonLengthsByKind;
@@ -229,7 +230,7 @@ public final class ClusterMetadata {
     }
 
     public @Nullable ShardMetadata findShard(ShardId shardId) {
-        return shards.get(shardId);
+        return shardCache.findShard(shardId, shards);
     }
 
     /** Throws a status 404 error if the shard does not exist. */

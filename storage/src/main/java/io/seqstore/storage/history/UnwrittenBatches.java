@@ -103,7 +103,7 @@ final class UnwrittenBatches {
             @Override
             public Batch get(int index) {
                 return elements[index] instanceof byte[] encoding
-                        ? Batch.wrap(encoding, 0, Batch.peekEncodedLength(encoding, 0))
+                        ? Batch.wrapDetachedEncoding(encoding)
                         : (Batch) elements[index];
             }
 

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Extends a list of segments. It gathers small batches into compressed blocks and seals full segments. Not thread-safe. */
@@ -25,6 +24,7 @@ public final class HistorySegmentAppender implements Closeable {
     private final List<HistorySegment> replacedViews = new ArrayList<>();
     private @Nullable HistorySegmentWriter writer;
     private boolean lastSegmentSealed;
+    private boolean precedesSealing;
     private @Nullable GatheredBatch gathered;
 
     private static final class GatheredBatch {
@@ -68,22 +68,29 @@ public final class HistorySegmentAppender implements Closeable {
 
     /** Appends the operations that {@code seqNoFilter} accepts. They stay in one batch, so a request is never split. */
     public void appendOperations(Batch batch, LongPredicate seqNoFilter) throws IOException {
-        int[] indices = IntStream.range(0, batch.getOperationCount())
-                .filter(index -> seqNoFilter.test(batch.getSeqNo(index)))
-                .toArray();
-        if (indices.length == 0) {
+        int acceptedCount = 0;
+        for (int index = 0; index < batch.getOperationCount(); index++) {
+            acceptedCount += seqNoFilter.test(batch.getSeqNo(index)) ? 1 : 0;
+        }
+        if (acceptedCount == 0) {
             return;
         }
+
         // The constant per operation bounds the metadata of a batch of deletes.
-        long estimatedBytes = (batch.getSources().getRawBytes() / batch.getOperationCount() + 32) * indices.length;
+        long estimatedBytes = (batch.getSources().getRawBytes() / batch.getOperationCount() + 32) * acceptedCount;
         if (gathered != null
                 && (!canFollow(gathered.lastBatch, batch)
                         || gathered.sourceBytes + estimatedBytes > SourceBlocks.TARGET_BLOCK_BYTES)) {
             writeGatheredBatch();
         }
         GatheredBatch target = gathered == null ? new GatheredBatch(batch) : gathered;
-        for (int index : indices) {
-            target.builder.copyOperation(batch, index, target.reader);
+        if (precedesSealing) {
+            target.builder.markTemporary();
+        }
+        for (int index = 0; index < batch.getOperationCount(); index++) {
+            if (seqNoFilter.test(batch.getSeqNo(index))) {
+                target.builder.copyOperation(batch, index, target.reader);
+            }
         }
         target.lastBatch = batch;
         target.sourceBytes += estimatedBytes;
@@ -140,7 +147,9 @@ public final class HistorySegmentAppender implements Closeable {
         segments.addAll(startIndex, replacements);
     }
 
-    public void setSegmentBytes(int newSegmentBytes) {
+    /** States that sealing will read the batches once and replace them, and copy the rest of a segment in which it ends. */
+    public void prepareForSealing(int newSegmentBytes) {
+        precedesSealing = true;
         segmentBytes = newSegmentBytes;
     }
 

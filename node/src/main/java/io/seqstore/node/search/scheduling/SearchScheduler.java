@@ -285,10 +285,15 @@ public final class SearchScheduler implements AutoCloseable {
                     ? 0
                     : YIELD_DELAY_NANOS - (THREAD_CLOCKS.getCurrentThreadCpuTime() - recordedCpuNanos);
             isLongRunning = remainingNanos <= 0;
+            long startNanos = System.nanoTime();
             if (isLongRunning) {
                 Thread.yield();
             }
-            nextYieldNanos = System.nanoTime() + Math.max(remainingNanos, YIELD_INTERVAL_NANOS);
+            long endNanos = System.nanoTime();
+            // The job competes normally for as long as it has given way, so it keeps about half of its share of a
+            // saturated core.
+            long delayNanos = isLongRunning ? endNanos - startNanos : remainingNanos;
+            nextYieldNanos = endNanos + Math.max(delayNanos, YIELD_INTERVAL_NANOS);
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.seqstore.storage;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.BatchParity;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.SourceBlocks;
@@ -43,7 +44,9 @@ record BatchMetadataRebuilder(CopyDirectory directory, HistorySegmentInfo segmen
             List<BatchLocation> locations = readLocations();
             for (BatchLocation location : locations) {
                 if (location.offset() == offset) {
-                    return rebuildBatch(content, location, locations);
+                    return rebuildBatch(content, location, locations, /* hasParity= */ false)
+                            || (location.length() - location.metadataLength() > BatchParity.SECTOR_BYTES
+                                    && rebuildBatch(content, location, locations, /* hasParity= */ true));
                 }
             }
         } catch (IOException | CorruptDataException | InternalError e) { // A mapped read fails with InternalError.
@@ -52,12 +55,14 @@ record BatchMetadataRebuilder(CopyDirectory directory, HistorySegmentInfo segmen
         return false;
     }
 
-    private boolean rebuildBatch(byte[] content, BatchLocation location, List<BatchLocation> locations)
+    private boolean rebuildBatch(
+            byte[] content, BatchLocation location, List<BatchLocation> locations, boolean hasParity)
             throws IOException {
+        int blocksEnd = location.length() - (hasParity ? BatchParity.SECTOR_BYTES : 0);
         SourceBlocks sources = SourceScanner.recoverBlocks(
-                content, location.offset() + location.metadataLength(), location.offset() + location.length());
+                content, location.offset() + location.metadataLength(), location.offset() + blocksEnd);
         if (sources.getSourceCount() != location.lastSeqNo() - location.firstSeqNo() + 1
-                || sources.getStoredBytes() != location.length() - location.metadataLength()) {
+                || sources.getStoredBytes() != blocksEnd - location.metadataLength()) {
             return false;
         }
         BatchEntries entries = readEntries(location);
@@ -72,11 +77,10 @@ record BatchMetadataRebuilder(CopyDirectory directory, HistorySegmentInfo segmen
                         location,
                         locations,
                         version -> buildBatch(new BatchBuilder(term, version), sources, operations))
-                || restoreBatch(
-                        content,
-                        location,
-                        locations,
-                        version -> buildBatch(new BatchBuilder(term, version).markSealed(), sources, operations));
+                || restoreBatch(content, location, locations, version -> {
+                    Batch sealed = buildBatch(new BatchBuilder(term, version).markSealed(), sources, operations);
+                    return hasParity ? BatchParity.addParity(sealed) : sealed;
+                });
     }
 
     private static Batch buildBatch(BatchBuilder builder, SourceBlocks sources, List<Operation> operations) {

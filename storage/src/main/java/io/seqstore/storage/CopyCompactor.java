@@ -2,6 +2,7 @@ package io.seqstore.storage;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Release;
+import io.seqstore.common.batch.BatchParity;
 import io.seqstore.storage.history.Compaction;
 import io.seqstore.storage.history.CompactionPlan;
 import io.seqstore.storage.history.FileSet;
@@ -236,6 +237,7 @@ final class CopyCompactor {
                 limitSeqNo,
                 context.config.segmentBytes(),
                 context.canWriteColumnFormat() ? context.config.sealingPolicy() : null,
+                context.hasFeatureLevel(BatchParity.FEATURE_LEVEL),
                 context.rewriteBudget,
                 guard::checkNotCancelled);
     }

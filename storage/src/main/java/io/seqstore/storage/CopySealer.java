@@ -2,6 +2,7 @@ package io.seqstore.storage;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchParity;
 import io.seqstore.common.batch.BatchSealer;
 import io.seqstore.storage.SealedBatchSource.Offer;
 import io.seqstore.storage.SealedBatchSource.Request;
@@ -453,6 +454,9 @@ final class CopySealer {
         private List<Batch> encodeInputs(List<Batch> inputs) {
             try {
                 Batch sealed = BatchSealer.sealBatches(inputs);
+                if (context.hasFeatureLevel(BatchParity.FEATURE_LEVEL)) {
+                    sealed = BatchParity.addParity(sealed);
+                }
                 if (context.canShareInputs()) {
                     context.sharedRanges.recordBatch(sealed, inputs);
                 }

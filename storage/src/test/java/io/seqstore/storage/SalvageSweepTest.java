@@ -3,10 +3,13 @@ package io.seqstore.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.Checksums;
+import io.seqstore.common.Release;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.BatchParity;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
@@ -14,6 +17,7 @@ import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.storage.history.SealingPolicy;
 import io.seqstore.storage.io.FileFormat;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,7 +83,61 @@ class SalvageSweepTest {
     private String keySuffix = "";
     private Batch sealedBatch;
 
-    SalvageSweepTest() throws IOException {}
+    /** The repairs without parity remain for small batches, and for those of earlier levels. */
+    SalvageSweepTest() throws IOException {
+        test.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_4_0);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void parityRestoresAnySector(Layout layout) throws IOException {
+        test.storage.setFeatureLevel(() -> BatchParity.FEATURE_LEVEL);
+        sealDocuments(layout, layout == Layout.COLUMNS_WITH_CLIENT_IDS ? 1600 : 4800);
+        for (int offset = 0; offset < intactContent.length; offset += BatchParity.SECTOR_BYTES) {
+            byte[] content = intactContent.clone();
+            SectorFill fill = SectorFill.values()[offset % SectorFill.values().length];
+            int end = Math.min(content.length, offset + BatchParity.SECTOR_BYTES);
+            for (int position = offset; position < end; position++) {
+                content[position] = (byte) test.random.nextInt(fill.minByte, fill.maxByte + 1);
+            }
+
+            assertThat(verifySalvage(content, "offset=" + offset)).isZero();
+            if (offset < content.length - BatchParity.SECTOR_BYTES) {
+                assertThat(damageReports)
+                        .containsExactly("repaired the sector at offset=" + offset + " of " + segmentPath);
+            }
+        }
+    }
+
+    @Test
+    void scrubFindsDamagedParity() throws IOException {
+        test.storage.setFeatureLevel(() -> BatchParity.FEATURE_LEVEL);
+        sealDocuments(Layout.COLUMNS_WITH_CLIENT_IDS, 2000);
+        test.copy.scrubFiles(_ -> {});
+
+        try (var file = test.disk.openForWrite(segmentPath)) {
+            int offset = intactContent.length - 1;
+            file.write(offset, ByteBuffer.wrap(new byte[] {(byte) ~intactContent[offset]}));
+        }
+
+        assertThatThrownBy(() -> test.copy.scrubFiles(_ -> {})).hasStackTraceContaining("damaged parity");
+    }
+
+    @Test
+    void twoDamagedSectorsDespiteParityAreRebuiltOrReported() throws IOException {
+        test.storage.setFeatureLevel(() -> BatchParity.FEATURE_LEVEL);
+        sealDocuments(Layout.COLUMNS_WITH_CLIENT_IDS, 2000);
+        byte[] content = intactContent.clone();
+        Arrays.fill(content, findFirstIdOffset(), findFirstIdOffset() + 2 * BatchParity.SECTOR_BYTES, (byte) 0);
+
+        assertThat(verifySalvage(content, "metadata")).isZero();
+        assertThat(damageReports).singleElement().asString().startsWith("rebuilt the metadata");
+
+        content = intactContent.clone();
+        int start = FileFormat.HEADER_BYTES + sealedBatch.getMetadataLength();
+        Arrays.fill(content, start, start + 2 * BatchParity.SECTOR_BYTES, (byte) 0);
+        assertThat(verifySalvage(content, "block")).isPositive();
+    }
 
     @ParameterizedTest
     @EnumSource

@@ -29,6 +29,9 @@
  * of consecutive blocks combine. So a sealed block is checked against the original bytes, and copies compare their batches without
  * decoding them. In a column of runs, the rows before each of {@code endRows} share one residual.
  *
+ * <p>From feature level 4, a sealed batch of at least 64 KiB ends with the 4,096 bytes of {@link io.seqstore.common.batch.BatchParity}, which
+ * {@code encodedLength} includes. No checksum covers them; each read of the whole batch from a segment computes them again.
+ *
  * <p>Both lengths in the prefix count from the start of the batch. The prefix checksum (CRC32C) covers everything from
  * {@code formatVersion} to the end of the metadata; a block checksum covers the stored bytes of the block. Row {@code i} of a
  * column has the value {@code base + slope * i + residual[i]}, with unsigned residuals of {@code width} bytes. The columns

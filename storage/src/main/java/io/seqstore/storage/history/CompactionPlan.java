@@ -2,6 +2,7 @@ package io.seqstore.storage.history;
 
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.BatchParity;
 import io.seqstore.common.batch.BatchSealer;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.SourceReader;
@@ -26,6 +27,7 @@ public final class CompactionPlan {
     /** Null below feature level 3, where the output is in rows. */
     final @Nullable SealingPolicy sealingPolicy;
 
+    private final boolean addsParity;
     private final FileSet files;
     private final long limitSeqNo;
     private final RewriteBudget budget;
@@ -42,12 +44,14 @@ public final class CompactionPlan {
             long limitSeqNo,
             int segmentBytes,
             @Nullable SealingPolicy sealingPolicy,
+            boolean addsParity,
             RewriteBudget budget,
             Runnable cancellationCheck)
             throws IOException {
         this.files = files;
         this.limitSeqNo = limitSeqNo;
         this.sealingPolicy = sealingPolicy;
+        this.addsParity = addsParity;
         this.budget = budget;
         this.cancellationCheck = cancellationCheck;
         Compaction.findDroppable(files, files.compactedSeqNo() + 1, limitSeqNo, droppedSeqNos::addLong);
@@ -184,12 +188,17 @@ public final class CompactionPlan {
         return !droppedSeqNos.contains(seqNo);
     }
 
+    Batch sealSurvivors(List<Batch> batches) {
+        Batch sealed = BatchSealer.sealBatches(batches, this::keepsOperation);
+        return addsParity ? BatchParity.addParity(sealed) : sealed;
+    }
+
     private long measureKeptBytes(Batch batch) {
         if (!CompactionSealer.hasSurvivor(batch, this::keepsOperation)) {
             return 0;
         }
         if (sealingPolicy != null) {
-            return BatchSealer.sealBatches(List.of(batch), this::keepsOperation).getEncodedLength();
+            return sealSurvivors(List.of(batch)).getEncodedLength();
         }
         BatchBuilder builder = new BatchBuilder(batch.getTerm(), batch.getMappingVersion());
         SourceReader reader = new SourceReader();

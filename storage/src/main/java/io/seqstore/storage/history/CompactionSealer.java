@@ -1,7 +1,6 @@
 package io.seqstore.storage.history;
 
 import io.seqstore.common.batch.Batch;
-import io.seqstore.common.batch.BatchSealer;
 import io.seqstore.storage.segment.BatchLocation;
 import io.seqstore.storage.segment.HistorySegment;
 import io.seqstore.storage.segment.HistorySegmentAppender;
@@ -65,8 +64,7 @@ final class CompactionSealer {
                 for (Input input : inputs) {
                     batches.add(input.segment.readBatch(input.location));
                 }
-                appender.appendUnchanged(
-                        isCopied ? batches.getFirst() : BatchSealer.sealBatches(batches, plan::keepsOperation));
+                appender.appendUnchanged(isCopied ? batches.getFirst() : plan.sealSurvivors(batches));
             }
         }
         group = null;

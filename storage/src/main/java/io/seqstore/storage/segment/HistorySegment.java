@@ -2,6 +2,7 @@ package io.seqstore.storage.segment;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchParity;
 import io.seqstore.common.batch.BlockLoader;
 import io.seqstore.storage.io.CheckedFile;
 import io.seqstore.storage.io.CopyDirectory;
@@ -87,7 +88,10 @@ public final class HistorySegment implements DataFile {
     }
 
     public Batch readBatch(BatchLocation location) throws IOException {
-        return verifyRange(Batch.wrap(data.readBytes(location.offset(), location.length())), location);
+        Batch batch = Batch.wrap(data.readBytes(location.offset(), location.length()));
+        // A catch-up would otherwise pass the damage on to another copy.
+        BatchParity.verifyParity(batch);
+        return verifyRange(batch, location);
     }
 
     /** Reads a batch without its blocks. The block that was loaded last stays readable after the segment is closed. */

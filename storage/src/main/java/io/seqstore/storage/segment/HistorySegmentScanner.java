@@ -1,6 +1,7 @@
 package io.seqstore.storage.segment;
 
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchParity;
 import io.seqstore.common.batch.BatchRepair;
 import io.seqstore.common.batch.SourceScanner;
 import io.seqstore.storage.io.CopyDirectory;
@@ -81,6 +82,12 @@ public record HistorySegmentScanner(Disk disk, Path path, int maxBytes) {
             while (batch == null && offset < content.length) {
                 batch = BatchRepair.decodeBatch(content, ++offset);
             }
+            int repairedSector = BatchParity.repairSector(content, startOffset, offset);
+            if (repairedSector >= 0) {
+                damageListener.accept("repaired the sector at offset=" + repairedSector + " of " + path);
+                offset = startOffset;
+                batch = BatchRepair.decodeBatch(content, offset);
+            }
             int repairedOffset = BatchRepair.repairMetadata(content, startOffset, offset, idVerifier);
             if (repairedOffset >= 0) {
                 repairListener.accept(repairedOffset);
@@ -97,6 +104,8 @@ public record HistorySegmentScanner(Disk disk, Path path, int maxBytes) {
                 if (batch == null || batch.getFirstSeqNo() > fromSeqNo) {
                     SourceScanner.scanSources(content, startOffset, offset, sourceConsumer);
                 }
+                // The next iteration also repairs a sector of that batch.
+                continue;
             }
             if (batch != null) {
                 BatchRepair.repairBlocks(batch, content, offset, repairListener);

@@ -11,6 +11,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.seqstore.common.FatalErrors;
 import io.seqstore.common.PriorityThreads;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -50,6 +52,8 @@ public final class BlockableEventLoop extends SingleThreadIoEventLoop {
 
     private final AtomicReference<State> state = new AtomicReference<>(State.RUNNING);
     private final LoopPacer pacer;
+    private final Queue<Runnable> pendingOutputTasks = new ArrayDeque<>();
+    private boolean hasBlocked;
     private volatile @Nullable Thread standbyThread;
     private volatile @Nullable Thread blockedThread;
     private volatile boolean standbyParked;
@@ -89,10 +93,10 @@ public final class BlockableEventLoop extends SingleThreadIoEventLoop {
         return pacer;
     }
 
-    /** As {@link #execute}, for socket writes and commits. While the loop is paced, they follow all tasks of its iteration. */
+    /** As {@link #execute}, for a socket write or the start of a commit. A paced loop runs it at the end of its cycle. */
     public void executeOutputTask(Runnable task) {
         if (inEventLoop() && pacer.isPacing()) {
-            executeAfterEventLoopIteration(task);
+            pendingOutputTasks.add(task);
         } else {
             execute(task);
         }
@@ -101,6 +105,13 @@ public final class BlockableEventLoop extends SingleThreadIoEventLoop {
     /** Neither a socket nor another thread ends the sleep, so one wake-up serves all that arrives during it. */
     @Override
     protected int runIo() {
+        if (hasBlocked && pacer.isPacing()) {
+            runAllTasks(TASK_QUANTUM_NANOS); // They acknowledge what the call has synced.
+        }
+        hasBlocked = false;
+        for (Runnable task; (task = pendingOutputTasks.poll()) != null; ) {
+            safeExecute(task);
+        }
         long delayNanos = pacer.finishIteration(System.nanoTime());
         if (delayNanos > 0 && !isShuttingDown()) {
             LockSupport.parkNanos(this, delayNanos);
@@ -131,6 +142,7 @@ public final class BlockableEventLoop extends SingleThreadIoEventLoop {
             if (!state.compareAndSet(State.BLOCKED, State.RUNNING)) {
                 reclaimLoop();
             }
+            hasBlocked = true;
         }
     }
 

@@ -24,10 +24,10 @@ public final class LoopPacer {
     /** A cluster of four nodes has no more. A busy loop already fills so few connections. */
     static final int FREE_CONNECTION_COUNT = 6;
 
-    static final long CYCLE_NANOS_PER_CONNECTION = TimeUnit.MICROSECONDS.toNanos(500);
+    static final long CYCLE_NANOS_PER_CONNECTION = TimeUnit.MICROSECONDS.toNanos(400);
 
-    /** A write takes about five cycles. A primary probes a replica that has not answered for about four of this length. */
-    static final long MAX_CYCLE_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+    /** A write takes about five cycles, and a client with a fixed number of connections needs its answers during a burst. */
+    static final long MAX_CYCLE_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
 
     /** Connections are counted over the current and the previous window of this length. */
     static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -52,6 +52,7 @@ public final class LoopPacer {
     private int connectionCount;
     private int previousConnectionCount;
     private boolean pacing;
+    private boolean saturated;
 
     /** @param loopCount divides the cycle, because a message passes several loops of a node */
     LoopPacer(int loopCount, long nowNanos) {
@@ -68,6 +69,11 @@ public final class LoopPacer {
     /** The result is constant during an iteration. */
     public boolean isPacing() {
         return pacing;
+    }
+
+    /** Returns whether the work of the last cycle left too little of it for an fsync. */
+    public boolean isSaturated() {
+        return saturated;
     }
 
     void recordShardRequest(ConnectionState connection) {
@@ -105,6 +111,7 @@ public final class LoopPacer {
         int excessCount = Math.max(connectionCount, previousConnectionCount) - FREE_CONNECTION_COUNT;
         long cycleNanos = Math.min(excessCount * CYCLE_NANOS_PER_CONNECTION, MAX_CYCLE_NANOS) / loopCount;
         pacing = debtNanos > 0 && cycleNanos > 0;
+        saturated = pacing && nowNanos - cycleStartNanos > cycleNanos * 3 / 4;
         long delayNanos = pacing ? Math.clamp(cycleStartNanos + cycleNanos - nowNanos, 0, debtNanos) : 0;
         cycleStartNanos = nowNanos + delayNanos;
         return delayNanos;

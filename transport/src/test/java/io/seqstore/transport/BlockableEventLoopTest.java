@@ -80,20 +80,49 @@ class BlockableEventLoopTest {
     @Test
     void runsOutputTasksLastOnlyWhilePaced() throws Exception {
         assertThat(recordTaskOrder(() -> {})).containsExactly("output", "other");
-        assertThat(recordTaskOrder(() -> {
-                    LoopPacer pacer = loop.getPacer();
-                    while (!pacer.isPacing()) {
-                        for (int peer = 0; peer < 100; peer++) {
-                            var connection = new LoopPacer.ConnectionState();
-                            pacer.recordSocketWrite(connection);
-                            for (int request = 0; request < LoopPacer.MIN_SCATTERED_REQUEST_COUNT; request++) {
-                                pacer.recordShardRequest(connection);
-                            }
-                        }
-                        var _ = pacer.finishIteration(System.nanoTime());
-                    }
-                }))
-                .containsExactly("other", "output");
+        assertThat(recordTaskOrder(this::startPacing)).containsExactly("other", "output");
+    }
+
+    @Test
+    void pacedLoopRunsTheTasksOfACommitBeforeItsOutput() throws Exception {
+        BlockingQueue<String> names = new LinkedBlockingQueue<>();
+        loop.execute(() -> {
+            loop.executeAfterEventLoopIteration(() -> {
+                loop.runBlocking(() -> {});
+                startPacing();
+                loop.executeOutputTask(() -> names.add("output"));
+                loop.execute(() -> names.add("acknowledgment"));
+            });
+        });
+
+        assertThat(List.of(names.take(), names.take())).containsExactly("acknowledgment", "output");
+    }
+
+    @Test
+    void standbyThreadRunsTheOutputOfABlockedLoop() throws Exception {
+        CompletableFuture<Boolean> output = new CompletableFuture<>();
+        loop.submit(() -> {
+                    startPacing();
+                    loop.executeOutputTask(() -> output.complete(loop.canBlock()));
+                    loop.runBlocking(output::join);
+                })
+                .get();
+
+        assertThat(output).isCompletedWithValue(false);
+    }
+
+    private void startPacing() {
+        LoopPacer pacer = loop.getPacer();
+        while (!pacer.isPacing()) {
+            for (int peer = 0; peer < 100; peer++) {
+                var connection = new LoopPacer.ConnectionState();
+                pacer.recordSocketWrite(connection);
+                for (int request = 0; request < LoopPacer.MIN_SCATTERED_REQUEST_COUNT; request++) {
+                    pacer.recordShardRequest(connection);
+                }
+            }
+            var _ = pacer.finishIteration(System.nanoTime());
+        }
     }
 
     private List<String> recordTaskOrder(Runnable preparation) throws InterruptedException {

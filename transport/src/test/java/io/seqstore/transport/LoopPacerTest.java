@@ -72,10 +72,12 @@ class LoopPacerTest {
     @Test
     void neverDelaysASaturatedLoop() {
         measureDelay(100);
+        assertThat(pacer.isSaturated()).isFalse();
         nowNanos += MAX_CYCLE_NANOS;
 
         assertThat(runIterations(1, 100, 6, 100)).isZero();
         assertThat(pacer.isPacing()).isTrue();
+        assertThat(pacer.isSaturated()).isTrue();
     }
 
     @Test

@@ -30,9 +30,10 @@ final class CommitDispatcher {
     void scheduleCommit() {
         for (BlockableEventLoop loop : loops) {
             if (loop.inEventLoop() && !loop.isShuttingDown()) {
-                // The frames of a paced loop would wait for the fsync.
-                if (!loop.getPacer().isPacing() && permitsBlocking()) {
-                    // By then the frames of the pass are sent, so the replicas sync at the same time.
+                if (!loop.getPacer().isSaturated() && permitsBlocking()) {
+                    // By then the frames of the pass are sent, so the replicas sync at the same time. A paced loop
+                    // sends them
+                    // afterwards, with the acknowledgments.
                     loop.executeAfterEventLoopIteration(() -> commitOnLoop(loop));
                 } else {
                     loop.executeOutputTask(storage::wakeCommitThread);

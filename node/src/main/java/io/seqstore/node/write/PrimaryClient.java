@@ -23,6 +23,9 @@ final class PrimaryClient implements AttemptSender {
     /** Covers a lost message. A closed connection or a new primary ends an attempt sooner. */
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
 
+    /** Room for all but the sources of a request with a few items. */
+    private static final int FIXED_PAYLOAD_BYTES = 256;
+
     private final Peers peers;
     private final WriteAdmission admission;
 
@@ -47,7 +50,8 @@ final class PrimaryClient implements AttemptSender {
         }
         long startMillis = ShardLoop.getMonotonicMillis();
         Supplier<WireWriter> encoder = () -> {
-            WireWriter payload = new WireWriter().writeShardId(shardId);
+            WireWriter payload =
+                    new WireWriter(FIXED_PAYLOAD_BYTES + request.getSources().getStoredBytes()).writeShardId(shardId);
             request.writeTo(payload);
             attempt.writeTo(payload);
             // The send queue and the primary's admission share one half of timeoutMillis.

@@ -11,11 +11,11 @@ import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
 import io.seqstore.replication.retry.WriteRetry;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -31,6 +31,7 @@ final class ShardRequestRunner {
     private final ArchivedWrites archivedWrites;
     private final WriteMetrics metrics;
     private final Set<PendingRequest> pendingRequests = new LinkedHashSet<>();
+    private long visitedMetadataVersion = -1;
 
     ShardRequestRunner(
             Executor loop,
@@ -51,7 +52,17 @@ final class ShardRequestRunner {
 
     /** Call it after every tick and every metadata change. */
     void advanceRetries() {
-        List.copyOf(pendingRequests).forEach(PendingRequest::advanceRetry);
+        long version = metadata.get().getVersion();
+        boolean hasNewMetadata = version != visitedMetadataVersion;
+        visitedMetadataVersion = version;
+        long nowMillis = ShardLoop.getMonotonicMillis();
+        List<PendingRequest> dueRequests = new ArrayList<>();
+        for (PendingRequest pending : pendingRequests) {
+            if (hasNewMetadata || nowMillis >= pending.nextVisitMillis) {
+                dueRequests.add(pending);
+            }
+        }
+        dueRequests.forEach(PendingRequest::advanceRetry);
     }
 
     /** The response can come from another shard of the index if the request has only generated ids and no routing. */
@@ -81,6 +92,7 @@ final class ShardRequestRunner {
 
     private final class PendingRequest implements WriteRetry.Driver {
         private final long startNanos = System.nanoTime();
+        private final long cancellableMillis = ShardLoop.getMonotonicMillis() + WriteService.MIN_TIMEOUT_MILLIS;
         private final ShardSelector selector;
         private final RetryCancellation cancellation;
         private final Consumer<ShardResponse> onResponse;
@@ -97,6 +109,9 @@ final class ShardRequestRunner {
         private int attemptCount;
         private String lastNodeName = "";
         private long lastAttemptStartNanos;
+
+        /** Until then, only a result or new metadata can affect the attempt in flight. */
+        private long nextVisitMillis;
 
         /** {@code Long.MAX_VALUE} while the archive is being read. */
         private long nextArchiveReadMillis = Long.MIN_VALUE;
@@ -133,13 +148,13 @@ final class ShardRequestRunner {
             }
             ClusterMetadata current = metadata.get();
             ShardMetadata shard = current.findShard(shardId);
-            boolean endsEarly =
-                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= WriteService.MIN_TIMEOUT_MILLIS
-                            && cancellation.isCancelled(retry.mayHaveExecuted());
-            retry.advance(shard, endsEarly ? deadlineMillis : ShardLoop.getMonotonicMillis());
+            long nowMillis = ShardLoop.getMonotonicMillis();
+            boolean endsEarly = nowMillis >= cancellableMillis && cancellation.isCancelled(retry.mayHaveExecuted());
+            retry.advance(shard, endsEarly ? deadlineMillis : nowMillis);
             if (isFinished()) {
                 return;
             }
+            nextVisitMillis = retry.hasAttemptInFlight() ? Math.min(deadlineMillis, cancellableMillis) : Long.MIN_VALUE;
             IndexMetadata index =
                     shard == null || shard.primaryNode() != null ? null : current.findIndex(shardId.indexId());
             if (shard != null && index != null && index.settings().getArchive() != null) {

@@ -108,6 +108,10 @@ public final class WriteRetry {
         return done;
     }
 
+    public boolean hasAttemptInFlight() {
+        return attemptInFlight != null;
+    }
+
     /** Returns whether some attempt is in flight or ended without a definite answer. */
     public boolean mayHaveExecuted() {
         return attemptInFlight != null || firstUncertainTerm != WriteAttempt.NO_TERM;

@@ -28,6 +28,7 @@ public final class HostContext {
     private final HostPorts ports;
     private final SyncHistory syncHistory;
     private final ReplayTracker replayTracker = new ReplayTracker();
+    private final RoundTripEstimate roundTrip = new RoundTripEstimate();
     private ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private HealthVerdict healthVerdict = HealthVerdict.NORMAL;
     private long lastClockMillis;
@@ -58,6 +59,10 @@ public final class HostContext {
 
     public NodeProgress getNodeProgress(String nodeName) {
         return progressByNode.computeIfAbsent(nodeName, _ -> new NodeProgress());
+    }
+
+    public RoundTripEstimate getRoundTrip() {
+        return roundTrip;
     }
 
     public HealthVerdict getHealthVerdict() {

@@ -112,7 +112,7 @@ public final class ReadQueue {
         long barrierId = host.allocateId();
         barriersInFlight.add(new Barrier(barrierId, new ArrayList<>(awaitingNextBarrier)));
         awaitingNextBarrier.clear();
-        resendTimer.restart(host.getNowMillis());
+        resendTimer.restart(host.getNowMillis(), host.getRoundTrip());
         role.requestBarrier(barrierId);
         return true;
     }

@@ -6,7 +6,16 @@ public final class ResendTimer {
     private long dueMillis;
 
     public void restart(long nowMillis) {
-        intervalMillis = Timeouts.MIN_RESEND_MILLIS;
+        restart(nowMillis, Timeouts.MIN_RESEND_MILLIS);
+    }
+
+    /** For a message that every copy sends in normal operation. */
+    public void restart(long nowMillis, RoundTripEstimate roundTrip) {
+        restart(nowMillis, roundTrip.computeTimeoutMillis(Timeouts.MIN_RESEND_MILLIS, nowMillis));
+    }
+
+    private void restart(long nowMillis, long firstIntervalMillis) {
+        intervalMillis = firstIntervalMillis;
         dueMillis = nowMillis + intervalMillis;
     }
 

@@ -8,6 +8,7 @@ import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.copy.ResendTimer;
+import io.seqstore.replication.copy.RoundTripEstimate;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.health.NodeProgress;
 import io.seqstore.replication.health.PeerHealth;
@@ -72,6 +73,8 @@ final class PeerSession implements HistoryStream.Target {
     private long sentRound;
     private long confirmedRound;
     private long quietSinceMillis;
+    private long probeStartMillis;
+    private long roundStartMillis;
     private long lastBatchMillis = -Timeouts.LAZY_SEND_MILLIS;
     private long batchIntervalMillis = Long.MAX_VALUE;
 
@@ -165,7 +168,7 @@ final class PeerSession implements HistoryStream.Target {
             case ToPrimary.Report report -> onReport(report);
             case ToPrimary.Acknowledgment acknowledgment -> onAcknowledgment(acknowledgment);
             case ToPrimary.GapReport report -> onGapReport(report);
-            case ToPrimary.TermConfirmed confirmed -> confirmedRound = Math.max(confirmedRound, confirmed.round());
+            case ToPrimary.TermConfirmed confirmed -> onTermConfirmed(confirmed.round());
             case ToPrimary.ChunkRequest request -> {
                 if (fileCopySender != null) {
                     fileCopySender.onChunkRequest(request.offset());
@@ -191,8 +194,20 @@ final class PeerSession implements HistoryStream.Target {
 
     void confirmTerm(long round) {
         sentRound = round;
-        confirmationTimer.restart(copy.getNowMillis());
+        roundStartMillis = copy.getNowMillis();
+        confirmationTimer.restart(roundStartMillis, getRoundTrip());
         sendMessage(new ToReplica.ConfirmTerm(round));
+    }
+
+    private void onTermConfirmed(long round) {
+        if (isConfirmingTerm() && round == sentRound) {
+            getRoundTrip().recordAnswer(roundStartMillis, copy.getNowMillis());
+        }
+        confirmedRound = Math.max(confirmedRound, round);
+    }
+
+    private RoundTripEstimate getRoundTrip() {
+        return copy.getHost().getRoundTrip();
     }
 
     void replicateBatch(ToReplica.Replicate replicate) {
@@ -324,7 +339,8 @@ final class PeerSession implements HistoryStream.Target {
             }
             probeId++;
             probedSlots = stream.getSentSlots();
-            resendTimer.restart(nowMillis);
+            probeStartMillis = nowMillis;
+            resendTimer.restart(nowMillis, getRoundTrip());
         } else if (!resendTimer.tryFire(nowMillis)) {
             return;
         }
@@ -337,7 +353,8 @@ final class PeerSession implements HistoryStream.Target {
                     + Timeouts.STALL_MILLIS; // Nothing can be lost, but the session must not fall silent.
         }
         if (checkpoint < log.getMaxSeqNo()) {
-            return quietSinceMillis + Timeouts.GAP_PROBE_MILLIS;
+            return quietSinceMillis
+                    + getRoundTrip().computeTimeoutMillis(Timeouts.GAP_PROBE_MILLIS, copy.getNowMillis());
         }
         if (!peer.isInSync() || health.isDisconnected()) {
             return quietSinceMillis + Timeouts.LAZY_PERSIST_MILLIS; // An admission or a removal waits for the answer.
@@ -498,6 +515,9 @@ final class PeerSession implements HistoryStream.Target {
         }
         probedSlots = null;
         quietSinceMillis = copy.getNowMillis();
+        if (peer.isInSync()) { // Other probes queue behind a catch-up.
+            getRoundTrip().recordAnswer(probeStartMillis, quietSinceMillis);
+        }
         reportedRetentionFloor = report.retentionFloor();
         report.confirmedRanges().forEachRange(lostSlots::removeRange);
         durableSlots.forEachRange(lostSlots::removeRange);

@@ -3,10 +3,13 @@ package io.seqstore.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.replication.message.ToReplica;
 import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.cluster.ClusterSpec;
 import io.seqstore.simulator.cluster.SimulatedNode;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +37,23 @@ class SlowLinkScenarioTest extends Scenario {
         cluster.getNodes().forEach(node -> delaySentMessages(node, delayMillis));
         scheduler.runFor(60_000);
         assertThat(listTerms()).containsOnly(1L);
+    }
+
+    /** With fixed timeouts, each write caused a probe of each replica, and two repetitions of it. */
+    @Test
+    void slowAnswersCauseFewProbes() {
+        cluster.getNodes().forEach(node -> delaySentMessages(node, 50));
+        writePeriodically(cluster::getShardIds);
+        scheduler.runFor(2_000);
+        Map<Class<?>, Integer> messageCounts = new HashMap<>();
+        network.holdMessages(envelope -> {
+            messageCounts.merge(envelope.message().payload().getClass(), 1, Integer::sum);
+            return false;
+        });
+        scheduler.runFor(20_000);
+
+        assertThat(messageCounts.getOrDefault(ToReplica.Probe.class, 0))
+                .isLessThan(messageCounts.get(ToReplica.Replicate.class) / 2);
     }
 
     /** Each node waits for one write at a time, so a replica is silent for a whole round trip. */

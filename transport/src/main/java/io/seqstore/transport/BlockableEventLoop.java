@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -60,20 +61,22 @@ public final class BlockableEventLoop extends SingleThreadIoEventLoop {
     private volatile long callStartNanos;
 
     private BlockableEventLoop(
-            IoEventLoopGroup parent, Executor executor, IoHandlerFactory ioHandlerFactory, int loopCount) {
+            IoEventLoopGroup parent, Executor executor, IoHandlerFactory ioHandlerFactory, LoopPacer pacer) {
         super(parent, executor, ioHandlerFactory);
-        pacer = new LoopPacer(loopCount, System.nanoTime());
+        this.pacer = pacer;
         terminationFuture().addListener(_ -> LockSupport.unpark(standbyThread));
     }
 
     static IoEventLoopGroup createGroup(String threadName, int threadCount, IoHandlerFactory ioHandlerFactory) {
+        AtomicInteger connectionCount = new AtomicInteger();
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 PriorityThreads.wrapFactory(new DefaultThreadFactory(threadName, true)),
                 ioHandlerFactory) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
-                return new BlockableEventLoop(this, executor, factory, threadCount);
+                return new BlockableEventLoop(
+                        this, executor, factory, new LoopPacer(threadCount, connectionCount, System.nanoTime()));
             }
         };
     }

@@ -1,6 +1,7 @@
 package io.seqstore.transport;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Makes an event loop work in cycles while many bulks are scattered over many nodes, so that all shards share one packet per
@@ -41,6 +42,9 @@ public final class LoopPacer {
 
     private final int loopCount;
 
+    /** The sum of {@link #reportedConnectionCount} over the node's loops. */
+    private final AtomicInteger nodeConnectionCount;
+
     /** The time at which the debt is repaid. */
     private long repaidNanos;
 
@@ -50,12 +54,16 @@ public final class LoopPacer {
     private long windowStartNanos;
     private long windowNumber;
     private int connectionCount;
-    private int previousConnectionCount;
+
+    /** The larger of the counts of the current and the previous window. */
+    private int reportedConnectionCount;
+
     private boolean pacing;
     private boolean saturated;
 
-    /** @param loopCount divides the cycle, because a message passes several loops of a node */
-    LoopPacer(int loopCount, long nowNanos) {
+    /** @param loopCount divides the rate limit, and also the cycle, because a message passes several loops of a node */
+    LoopPacer(int loopCount, AtomicInteger nodeConnectionCount, long nowNanos) {
+        this.nodeConnectionCount = nodeConnectionCount;
         this.loopCount = loopCount;
         repaidNanos = nowNanos - MAX_BALANCE_NANOS;
         cycleStartNanos = nowNanos;
@@ -89,8 +97,13 @@ public final class LoopPacer {
     void recordSocketWrite(ConnectionState connection) {
         if (connection.writeWindowNumber != windowNumber) {
             connection.writeWindowNumber = windowNumber;
-            connectionCount++;
+            reportConnections(Math.max(++connectionCount, reportedConnectionCount));
         }
+    }
+
+    private void reportConnections(int count) {
+        nodeConnectionCount.addAndGet(count - reportedConnectionCount);
+        reportedConnectionCount = count;
     }
 
     /** Returns how long the loop should sleep before its next iteration. A cycle includes its work, so a saturated loop never sleeps. */
@@ -98,17 +111,17 @@ public final class LoopPacer {
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
             windowStartNanos = nowNanos;
             windowNumber++;
-            previousConnectionCount = connectionCount;
+            reportConnections(connectionCount);
             connectionCount = 0;
         }
         long debtNanos = Math.clamp(
-                Math.max(repaidNanos - nowNanos, -MAX_BALANCE_NANOS) + iterationCostNanos,
+                Math.max(repaidNanos - nowNanos, -MAX_BALANCE_NANOS) + loopCount * iterationCostNanos,
                 -MAX_BALANCE_NANOS,
                 MAX_BALANCE_NANOS);
         repaidNanos = nowNanos + debtNanos;
         iterationNumber++;
         iterationCostNanos = 0;
-        int excessCount = Math.max(connectionCount, previousConnectionCount) - FREE_CONNECTION_COUNT;
+        int excessCount = nodeConnectionCount.get() - FREE_CONNECTION_COUNT;
         long cycleNanos = Math.min(excessCount * CYCLE_NANOS_PER_CONNECTION, MAX_CYCLE_NANOS) / loopCount;
         pacing = debtNanos > 0 && cycleNanos > 0;
         saturated = pacing && nowNanos - cycleStartNanos > cycleNanos * 3 / 4;

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +22,7 @@ class LoopPacerTest {
             Stream.generate(LoopPacer.ConnectionState::new).limit(100).toList();
 
     private long nowNanos = -TimeUnit.DAYS.toNanos(1);
-    private LoopPacer pacer = new LoopPacer(1, nowNanos);
+    private LoopPacer pacer = new LoopPacer(1, new AtomicInteger(), nowNanos);
 
     @Test
     void neverDelaysALoopWithFewConnections() {
@@ -64,9 +65,9 @@ class LoopPacerTest {
 
     @Test
     void sharesTheCycleAmongLoops() {
-        pacer = new LoopPacer(4, nowNanos);
+        pacer = new LoopPacer(4, /* nodeConnectionCount= */ new AtomicInteger(100), nowNanos);
 
-        assertThat(measureDelay(100)).isEqualTo(MAX_CYCLE_NANOS / 4 - WORK_NANOS);
+        assertThat(measureDelay(1)).isEqualTo(MAX_CYCLE_NANOS / 4 - WORK_NANOS);
     }
 
     @Test

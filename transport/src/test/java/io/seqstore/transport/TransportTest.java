@@ -40,6 +40,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import javax.net.ssl.SNIMatcher;
 import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLContext;
@@ -48,6 +49,7 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.StandardConstants;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
@@ -86,6 +88,40 @@ class TransportTest {
     private static StoreException getFailure(CompletableFuture<WireReader> response) {
         return response.handle((result, failure) -> StoreException.from(failure))
                 .join();
+    }
+
+    @Test
+    @Timeout(60)
+    void scatteredWritesPaceTheReceiverAndAreAllAnswered() throws Exception {
+        Transport receiver = startTransport("receiver");
+        LoopPacer pacer = receiver.getDataLoops().getFirst().getPacer();
+        receiver.registerHandler(
+                MessageTypes.WRITE, message -> message.respond(new WireWriter().writeBoolean(pacer.isPacing())));
+        List<Transport> senders = new ArrayList<>();
+        while (senders.size() < 2 * LoopPacer.FREE_CONNECTION_COUNT) {
+            senders.add(startTransport("sender-" + senders.size()));
+        }
+
+        for (int pacedCount = 0; pacedCount < 100; ) {
+            List<CompletableFuture<WireReader>> responses = new ArrayList<>();
+            for (Transport sender : senders) {
+                // The requests of one task share a socket write.
+                responses.addAll(sender.getDataLoops()
+                        .getFirst()
+                        .submit(() -> Stream.generate(() -> sender.request(
+                                        receiver.getLocalAddress(),
+                                        Lane.DATA,
+                                        MessageTypes.WRITE,
+                                        new WireWriter(),
+                                        TIMEOUT))
+                                .limit(LoopPacer.MIN_SCATTERED_REQUEST_COUNT)
+                                .toList())
+                        .get());
+            }
+            for (CompletableFuture<WireReader> response : responses) {
+                pacedCount += response.get().readBoolean() ? 1 : 0;
+            }
+        }
     }
 
     @Test

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.internal.hppc.LongArrayList;
@@ -15,10 +17,16 @@ import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Matches a phrase with terms that templates have. The phrase is matched once per template, and only the documents with a
- * direct occurrence are checked one by one. If those outnumber the documents of the rarest term, it checks these instead.
+ * Matches a phrase with terms that templates have. A document has each term either in its template or directly. The phrase is matched once
+ * per template, and by blocks in the direct postings, so only documents with terms of both kinds are checked one by one. If finding those
+ * would cost more, it checks the documents of the rarest term instead.
  */
 final class TemplatePhraseCursor extends PhraseIterator {
+    /** Checking one document costs about as much as passing this many direct postings. */
+    private static final int POSTINGS_PER_CHECK = 6;
+
+    private static final int WINDOW_SIZE = 1024;
+
     private final TermCursor[] termCursors;
     private final int[] phrasePositions;
     private final TermCursor rarest;
@@ -72,32 +80,54 @@ final class TemplatePhraseCursor extends PhraseIterator {
 
         private final ColumnReader templates = new ColumnReader(rarest.segment, rarest.field.values());
         private final ColumnReader documents = new ColumnReader(rarest.segment, rarest.field.documents());
-        private final DocIdSetIterator candidates;
+        private final DocIdSetIterator[] candidates;
+
+        /** Whether the other iterators have the matches whose terms are all of one kind. */
+        private final boolean checksOnlyMixedDocuments;
+
+        private final FixedBitSet window = new FixedBitSet(WINDOW_SIZE);
+
+        /** The documents before {@link #windowEnd} that are to be checked, each with its template in the low half. */
+        private final LongArrayList pendingChecks = new LongArrayList();
+
         private DocIdSetIterator templateMatches = DocIdSetIterator.empty();
+        private DocIdSetIterator directMatches = DocIdSetIterator.empty();
         private TemplateOccurrences.@Nullable Decoded inTemplates;
         private int valueIndex;
+        private int windowEnd;
+        private int pendingIndex;
 
-        // The first candidate with the phrase that the iterator has not passed.
+        // The latest checked document that has the phrase.
         private int checkedDocument = -1;
         private int checkedFrequency;
 
         Matcher() {
             Arrays.setAll(terms, number -> new TermPositions(termCursors[number], phrasePositions[number]));
             Arrays.sort(terms, Comparator.comparingInt(term -> term.documentCount));
-            long directCount = Arrays.stream(termCursors)
+            // Every match has a term without templates directly.
+            Optional<TermCursor> directTerm = Arrays.stream(termCursors)
+                    .filter(term -> !term.entry.hasTemplates)
+                    .min(Comparator.comparingInt(TermCursor::docFreq));
+            List<TermCursor> scannedTerms = directTerm
+                    .map(List::of)
+                    .orElseGet(() -> Arrays.stream(termCursors)
+                            .filter(term -> term.entry.direct.documentCount > 0)
+                            .toList());
+            long directCount = scannedTerms.stream()
                     .mapToLong(term -> term.entry.direct.documentCount)
                     .sum();
-            if (directCount >= rarest.docFreq()
-                    || !Arrays.stream(termCursors).allMatch(term -> term.entry.hasTemplates)) {
-                candidates = rarest.postings(null, PostingsEnum.NONE);
+            checksOnlyMixedDocuments = directCount < (long) POSTINGS_PER_CHECK * rarest.docFreq();
+            if (!checksOnlyMixedDocuments) {
+                candidates = new DocIdSetIterator[] {rarest.postings(null, PostingsEnum.NONE)};
                 return;
             }
-            candidates = Arrays.stream(termCursors)
-                    .filter(term -> term.entry.direct.documentCount > 0)
-                    .<DocIdSetIterator>map(term -> new PostingsCursor(term).reset())
-                    .reduce(UnionIterator::new)
-                    .orElse(DocIdSetIterator.empty());
-            long[] occurrences = matchTemplates();
+            candidates = scannedTerms.stream()
+                    .map(term -> new PostingsCursor(term).reset())
+                    .toArray(DocIdSetIterator[]::new);
+            if (Arrays.stream(termCursors).allMatch(term -> term.entry.direct.documentCount > 0)) {
+                directMatches = new PhraseCursor(termCursors, phrasePositions, allocationListener);
+            }
+            long[] occurrences = directTerm.isEmpty() ? matchTemplates() : LongsRef.EMPTY_LONGS;
             if (occurrences.length > 0) {
                 inTemplates = new TemplateOccurrences(rarest.field, () -> occurrences).decode();
                 long matchCount =
@@ -127,42 +157,87 @@ final class TemplatePhraseCursor extends PhraseIterator {
 
         void collectMatches(int upTo, FixedBitSet bitSet, int offset) throws IOException {
             templateMatches.intoBitSet(upTo, bitSet, offset);
-            while (checkedDocument < upTo) {
-                bitSet.set(checkedDocument - offset);
-                checkCandidatesFrom(candidates.nextDoc());
-            }
-        }
-
-        private void checkCandidatesFrom(int firstCandidate) throws IOException {
-            checkedDocument = firstCandidate;
-            while (checkedDocument != NO_MORE_DOCS && !checkCandidate()) {
-                checkedDocument = candidates.nextDoc();
+            directMatches.intoBitSet(upTo, bitSet, offset);
+            for (int match = findCheckedMatch(doc, upTo); match < upTo; match = findCheckedMatch(match + 1, upTo)) {
+                bitSet.set(match - offset);
             }
         }
 
         int findMatch(int target) throws IOException {
-            if (checkedDocument < target) {
-                checkCandidatesFrom(candidates.advance(target));
+            int limit = Math.min(advanceIterator(templateMatches, target), advanceIterator(directMatches, target));
+            return Math.min(limit, findCheckedMatch(target, limit));
+        }
+
+        private static int advanceIterator(DocIdSetIterator iterator, int target) throws IOException {
+            return iterator.docID() < target ? iterator.advance(target) : iterator.docID();
+        }
+
+        /** Returns the first candidate from {@code target} that has the phrase, or any number from {@code limit} if none precedes that. */
+        private int findCheckedMatch(int target, int limit) throws IOException {
+            while (checkedDocument < target) {
+                if (pendingIndex < pendingChecks.size()) {
+                    long check = pendingChecks.buffer[pendingIndex++];
+                    int document = (int) (check >>> Integer.SIZE);
+                    if (document >= target && checkCandidate(document, (int) check)) {
+                        checkedDocument = document;
+                    }
+                } else if (Math.max(target, windowEnd) >= limit) {
+                    return limit;
+                } else {
+                    loadWindow(Math.max(target, windowEnd));
+                }
             }
-            return Math.min(
-                    checkedDocument,
-                    templateMatches.docID() < target ? templateMatches.advance(target) : templateMatches.docID());
+            return checkedDocument;
+        }
+
+        private void loadWindow(int target) throws IOException {
+            int start = NO_MORE_DOCS;
+            for (DocIdSetIterator iterator : candidates) {
+                start = Math.min(start, advanceIterator(iterator, target));
+            }
+            windowEnd = (int) Math.min(NO_MORE_DOCS, (long) start + WINDOW_SIZE);
+            pendingChecks.elementsCount = 0;
+            pendingIndex = 0;
+            for (DocIdSetIterator iterator : candidates) {
+                if (iterator.docID() < windowEnd) {
+                    iterator.intoBitSet(windowEnd, window, start);
+                }
+            }
+            long[] words = window.getBits();
+            for (int index = 0; index < words.length; index++) {
+                for (long word = words[index]; word != 0; word &= word - 1) {
+                    addCheckIfNeeded(start + index * Long.SIZE + Long.numberOfTrailingZeros(word));
+                }
+                words[index] = 0;
+            }
+        }
+
+        private void addCheckIfNeeded(int document) {
+            valueIndex = rarest.field.isDense() ? document : documents.findCeilingIndex(valueIndex, document);
+            int template = (int) templates.getValue(valueIndex);
+            boolean isNeeded = !checksOnlyMixedDocuments;
+            for (TermPositions term : terms) {
+                isNeeded |= term.isInTemplate(template);
+            }
+            if (isNeeded) {
+                pendingChecks.add((long) document << Integer.SIZE | template);
+            }
         }
 
         int getFrequency() {
-            return doc == checkedDocument
-                    ? checkedFrequency
+            if (doc == checkedDocument) {
+                return checkedFrequency;
+            }
+            return doc == directMatches.docID()
+                    ? ((PhraseCursor) directMatches).getFrequency()
                     : Objects.requireNonNull(inTemplates)
                             .getFrequency(inTemplates.getRank(((OrdinalMatches) templateMatches).getOrdinal()));
         }
 
-        private boolean checkCandidate() {
-            valueIndex =
-                    rarest.field.isDense() ? checkedDocument : documents.findCeilingIndex(valueIndex, checkedDocument);
-            int template = (int) templates.getValue(valueIndex);
+        private boolean checkCandidate(int document, int template) {
             // Most candidates lack a term, so no position is decoded before all terms are found.
             for (TermPositions term : terms) {
-                if (!term.isInTemplate(template) && !term.advanceDirectPostings(checkedDocument)) {
+                if (!term.isInTemplate(template) && !term.advanceDirectPostings(document)) {
                     return false;
                 }
             }

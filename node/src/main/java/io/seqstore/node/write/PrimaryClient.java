@@ -63,10 +63,17 @@ final class PrimaryClient implements AttemptSender {
         // Replication precedes new writes, or else a backlog of these would make healthy copies look silent.
         CompletableFuture<WireReader> response = peers.sendRequestWithLowPriority(
                 nodeName, Lane.DATA, MessageTypes.WRITE, encoder, maxQueueTime, ATTEMPT_TIMEOUT);
-        response.thenApply(AttemptResult::readFrom)
-                .exceptionally(PrimaryClient::classifyFailure)
-                .thenAccept(onResult);
+        response.whenComplete(
+                (reader, failure) -> onResult.accept(failure == null ? readResult(reader) : classifyFailure(failure)));
         return () -> response.cancel(false);
+    }
+
+    private static AttemptResult readResult(WireReader reader) {
+        try {
+            return AttemptResult.readFrom(reader);
+        } catch (RuntimeException e) {
+            return classifyFailure(e);
+        }
     }
 
     private static AttemptResult classifyFailure(Throwable failure) {

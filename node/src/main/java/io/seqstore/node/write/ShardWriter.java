@@ -41,6 +41,10 @@ final class ShardWriter {
     private final WriteMetrics metrics;
     private final StallWatchdog watchdog = new StallWatchdog();
     private final Map<MergeKey, MergeQueue> mergeQueues = new HashMap<>();
+
+    /** The queues that have had to wait for a request in flight since the last tick. */
+    private final List<MergeQueue> delayedQueues = new ArrayList<>();
+
     private final WriteRequest.Builder mergeBuilder = new WriteRequest.Builder();
 
     ShardWriter(ShardLoop loop, ShardRequestRunner runner, WriteMetrics metrics) {
@@ -48,7 +52,7 @@ final class ShardWriter {
         this.runner = runner;
         this.metrics = metrics;
         // A stuck request must not hold back later ones for more than a tick.
-        loop.addPoller(() -> List.copyOf(mergeQueues.values()).forEach(MergeQueue::sendGroups));
+        loop.addPoller(this::sendDelayedGroups);
     }
 
     /**
@@ -68,6 +72,12 @@ final class ShardWriter {
             watch.cancel();
             onComplete.run();
         });
+    }
+
+    private void sendDelayedGroups() {
+        List<MergeQueue> queues = List.copyOf(delayedQueues);
+        delayedQueues.clear();
+        queues.forEach(MergeQueue::sendGroups);
     }
 
     private void submitGroup(
@@ -178,6 +188,8 @@ final class ShardWriter {
                 sendGroups();
             } else if (waitingGroups.size() == 1 && inFlightCount < MAX_MERGED_REQUESTS_IN_FLIGHT) {
                 loop.execute(this::sendGroups);
+            } else if (waitingGroups.size() == 1) {
+                delayedQueues.add(this);
             }
         }
 

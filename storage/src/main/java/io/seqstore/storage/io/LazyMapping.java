@@ -43,7 +43,7 @@ public final class LazyMapping implements CheckedFile {
         return (current != null ? current : mapFile()).readBytes(offset, length);
     }
 
-    private synchronized MappedFile mapFile() throws IOException {
+    synchronized MappedFile mapFile() throws IOException {
         MappedFile current = mapping;
         if (current == null) {
             current = disk.mapFile(path);

@@ -17,6 +17,11 @@ public record MappedFile(MemorySegment memory, Runnable unmapAction) implements 
         return bytes;
     }
 
+    /** Returns whether no read needs the disk at present. */
+    boolean isResident() {
+        return !memory.isMapped() || memory.isLoaded();
+    }
+
     @Override
     public void close() {
         unmapAction.run();

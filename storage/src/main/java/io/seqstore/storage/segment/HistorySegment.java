@@ -8,6 +8,7 @@ import io.seqstore.storage.io.CheckedFile;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.DataFile;
 import io.seqstore.storage.io.FileFormat;
+import io.seqstore.storage.io.HotFileReader;
 import io.seqstore.storage.io.LazyMapping;
 import io.seqstore.storage.io.OpenFileCache;
 import io.seqstore.storage.io.ReadableFile;
@@ -25,6 +26,9 @@ public final class HistorySegment implements DataFile {
     private final HistorySegmentInfo info;
     private final ReadableFile data;
     private final CheckedFile index;
+
+    /** Null unless {@link #data} is a local file. */
+    private final @Nullable HotFileReader pageReader;
 
     public HistorySegment(CopyDirectory directory, HistorySegmentInfo info) {
         this(
@@ -50,6 +54,7 @@ public final class HistorySegment implements DataFile {
         this.info = info;
         this.data = data;
         this.index = index;
+        pageReader = data instanceof OpenFileCache.Handle handle ? new HotFileReader(handle) : null;
     }
 
     /** See {@link ReadableFile#openMapping}. */
@@ -101,7 +106,15 @@ public final class HistorySegment implements DataFile {
 
     /** Reads a batch without its blocks, which retains none of them. */
     public Batch readSharedMetadata(BatchLocation location) throws IOException {
-        return readMetadata(location, (offset, length) -> readData((long) location.offset() + offset, length));
+        return readMetadata(location, (offset, length) -> readPage((long) location.offset() + offset, length));
+    }
+
+    private byte[] readPage(long offset, int length) {
+        try {
+            return pageReader != null ? pageReader.readBytes(offset, length) : data.readBytes(offset, length);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Returns whether this is a short-lived view of a segment that is being written. */
@@ -161,6 +174,9 @@ public final class HistorySegment implements DataFile {
 
     @Override
     public void close() {
+        if (pageReader != null) {
+            pageReader.close();
+        }
         data.close();
         index.close();
     }

@@ -8,6 +8,7 @@ import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.storage.io.DirectoryLock;
 import io.seqstore.storage.io.LocalDisk;
+import io.seqstore.storage.segment.HistorySegment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -73,6 +74,25 @@ class NodeStorageTest {
         assertThat(test.storage.getDurablePosition())
                 .isGreaterThan(10 * StorageConfig.ofTiny().walBytes());
         stuckModel.verifyTail(test.storage.getRecoveredCopies().get(stuckShardId));
+        test.model.verifyHistory(test.copy);
+    }
+
+    @Test
+    void copyThatFallsIdleAfterAFlushWritesNoManifest() throws IOException {
+        TestStorage test = new TestStorage(1);
+        test.writeStableBatches(3);
+        test.copy.flush();
+        long flushCount = test.storage.getStatistics().flushCount();
+
+        test.copy.writer.flushIdle();
+        test.copy.flush();
+
+        assertThat(test.storage.getStatistics().flushCount()).isEqualTo(flushCount);
+        assertThat(test.copy.stableHistory.getFiles().segments()).noneMatch(HistorySegment::isGrowing);
+        test.writeStableBatches(3);
+        test.copy.writer.flushIdle();
+        assertThat(test.storage.getStatistics().flushCount()).isEqualTo(flushCount + 1);
+        test.restartAfterPowerLoss();
         test.model.verifyHistory(test.copy);
     }
 

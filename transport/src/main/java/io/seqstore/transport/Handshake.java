@@ -43,7 +43,7 @@ public record Handshake(
         }
         String legacyClusterName = reader.readString();
         String clusterUuid = reader.readString();
-        NodeAddress sender = new NodeAddress(reader.readString(), reader.readEndpoint());
+        NodeAddress sender = new NodeAddress(reader.readString().intern(), reader.readEndpoint());
         Lane lane = reader.readEnum(Lane.values());
         if (!reader.hasRemaining()) {
             return new Handshake(legacyClusterName, clusterUuid, Release.V0_1_0, 0, sender, "", lane);

@@ -56,6 +56,12 @@ public final class Batch {
     private final int keysOffset;
     private final SourceBlocks sources;
 
+    // A batch has left the processor's cache when it becomes stable. These fields save that step the loads of most
+    // other objects.
+    private final boolean hasOnlyGeneratedIds;
+    private final boolean isAppendOnly;
+    private final int plainSourceBytes;
+
     private Batch(byte[] buffer, int offset, int length, @Nullable BlockLoader loader, boolean areBlocksVerified) {
         this.buffer = buffer;
         this.offset = offset;
@@ -78,6 +84,11 @@ public final class Batch {
         }
         keysOffset = reader.skipBytes(reader.readVarInt());
         sources = SourceBlocks.readFrom(reader, loader, metadataLength, areBlocksVerified);
+        hasOnlyGeneratedIds = columns[BatchColumn.ID_LENGTH.ordinal()].isAllZero();
+        boolean hasNoDelete = columns[BatchColumn.DELETE_FLAG.ordinal()].isAllZero();
+        isAppendOnly = hasNoDelete && columns[BatchColumn.PREVIOUS_DISTANCE.ordinal()].isAllZero();
+        boolean ownsAllSources = hasNoDelete && sources.getSourceCount() == operationCount;
+        plainSourceBytes = ownsAllSources && !metadataOnly && !areBlocksVerified ? sources.findPlainSourceBytes() : -1;
     }
 
     private static List<RequestId> readRequestIds(WireReader reader) {
@@ -256,13 +267,17 @@ public final class Batch {
 
     /** Returns whether every operation generated its id. */
     public boolean hasOnlyGeneratedIds() {
-        return columns[BatchColumn.ID_LENGTH.ordinal()].isAllZero();
+        return hasOnlyGeneratedIds;
     }
 
     /** Returns whether no operation is a delete or supersedes a live version. */
     public boolean isAppendOnly() {
-        return columns[BatchColumn.DELETE_FLAG.ordinal()].isAllZero()
-                && columns[BatchColumn.PREVIOUS_DISTANCE.ordinal()].isAllZero();
+        return isAppendOnly;
+    }
+
+    /** Returns the length of the sources if every operation indexes one of a single uncompressed block, and otherwise or if unknown -1. */
+    int getPlainSourceBytes() {
+        return plainSourceBytes;
     }
 
     /** Returns the index of the operation with {@code seqNo}, or -1. A batch without gaps needs no search. */

@@ -88,7 +88,7 @@ record Block(
     }
 
     boolean isUncompressedRows() {
-        return columns == null && storedLength == rawLength;
+        return columns == null && storedLength == rawLength && rawLength >= Integer.BYTES;
     }
 
     /** Returns the total length of the sources. Requires {@link #isUncompressedRows}. */

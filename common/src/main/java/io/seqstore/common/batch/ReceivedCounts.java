@@ -5,7 +5,6 @@ import io.seqstore.common.column.SourceAssembler;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.BitSet;
-import java.util.List;
 
 /**
  * The index operations in the stable history of a shard, including those that compaction has dropped. Every copy derives them
@@ -49,33 +48,25 @@ public record ReceivedCounts(long documentCount, long sourceBytes) {
     }
 
     private static ReceivedCounts countBatch(Batch batch) {
+        if (batch.getPlainSourceBytes() >= 0) {
+            return new ReceivedCounts(batch.getOperationCount(), batch.getPlainSourceBytes());
+        }
         SourceBlocks sources = batch.getSources();
         // Each operation has a source of its own, which is empty for a delete. Further ones belong to refused items or
         // other slices.
         boolean ownsAllSources = sources.getSourceCount() == batch.getOperationCount();
-        BitSet excludedSources = ownsAllSources ? null : new BitSet();
-        if (excludedSources != null) {
-            excludedSources.set(0, sources.getSourceCount());
-        }
+        BitSet excludedSources = new BitSet();
+        excludedSources.set(0, ownsAllSources ? 0 : sources.getSourceCount());
         long documentCount = 0;
         for (int index = 0; index < batch.getOperationCount(); index++) {
             if (batch.getType(index) == OperationType.INDEX) {
                 documentCount++;
-                if (excludedSources != null) {
+                if (!ownsAllSources) {
                     excludedSources.clear(batch.getSourceIndex(index));
                 }
             }
         }
-        return new ReceivedCounts(
-                documentCount,
-                excludedSources == null ? sumSourceBytes(sources) : sumSourceBytes(sources, excludedSources));
-    }
-
-    private static long sumSourceBytes(SourceBlocks sources) {
-        List<Block> blocks = sources.getBlocks();
-        return blocks.size() == 1 && blocks.getFirst().isUncompressedRows()
-                ? blocks.getFirst().readRowSourceBytes()
-                : sumSourceBytes(sources, new BitSet());
+        return new ReceivedCounts(documentCount, sumSourceBytes(sources, excludedSources));
     }
 
     /** The stated length of a row block includes the lengths of its sources, so it must be read. */

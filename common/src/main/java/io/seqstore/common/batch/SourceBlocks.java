@@ -58,6 +58,12 @@ public final class SourceBlocks {
         return total;
     }
 
+    /** Returns the length of all sources if they are one uncompressed row block, and otherwise -1. */
+    int findPlainSourceBytes() {
+        Block block = blocks.size() == 1 ? blocks.getFirst() : null;
+        return block != null && block.isUncompressedRows() ? block.readRowSourceBytes() : -1;
+    }
+
     /** Returns the largest payload of a row block, which is decoded whole. */
     public int getMaxRowBlockBytes() {
         int maxBytes = 0;

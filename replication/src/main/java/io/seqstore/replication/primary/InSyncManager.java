@@ -85,6 +85,11 @@ final class InSyncManager {
         return handoffStartMillis == NO_HANDOFF && !ownDiskProgress.isBehind();
     }
 
+    /** Returns whether no handoff is running, and the primary's disk gives no reason for one. */
+    boolean isSteady() {
+        return handoffStartMillis == NO_HANDOFF && !ownDiskProgress.isOverdue();
+    }
+
     /** Compares the primary's disk with that of its fastest replica; it must also finish the promotion's voids. */
     void sampleOwnDisk(long promotionSeqNo) {
         long expectedCheckpoint = promotionSeqNo;

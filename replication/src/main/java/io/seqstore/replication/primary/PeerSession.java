@@ -273,7 +273,11 @@ final class PeerSession implements HistoryStream.Target {
 
     /** Returns whether the copy only follows the live stream, and gives no reason for a removal. */
     boolean isSteady() {
-        return isLiveOnly && health.getFailure() == null && !health.isDisconnected() && !health.isLagging();
+        return isLiveOnly
+                && health.getFailure() == null
+                && !health.isDisconnected()
+                && !health.isOverdue()
+                && health.getStallMillis() < Timeouts.ABSENT_STALL_MILLIS;
     }
 
     boolean hasRunningTimeout() {

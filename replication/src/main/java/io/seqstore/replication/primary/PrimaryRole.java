@@ -29,7 +29,7 @@ public final class PrimaryRole implements Role {
     private static final Logger LOG = LoggerFactory.getLogger(PrimaryRole.class);
 
     /** While writes flow steadily, membership is reviewed this often, and after any other event. */
-    private static final long STEADY_REVIEW_MILLIS = 100;
+    private static final long STEADY_REVIEW_MILLIS = 250;
 
     private final CopyContext copy;
     private final CopyLog log;
@@ -49,7 +49,7 @@ public final class PrimaryRole implements Role {
     private Stage stage = Stage.PERSISTING_TERM;
     private @Nullable String conflictNode;
 
-    /** The last review found every copy steady, and since then only writes, acknowledgments and reads have arrived. */
+    /** The last review found every copy steady, and so has every sample since. Only writes, acknowledgments and reads have arrived. */
     private boolean isSteady;
 
     private long reviewMillis;
@@ -201,7 +201,7 @@ public final class PrimaryRole implements Role {
         inSyncManager.flush();
         reviewMillis = copy.getNowMillis();
         reviewedVerdict = verdict;
-        isSteady = stage == Stage.ACTIVE && copy.permitsWrites() && inSyncManager.isIdle() && group.isSteady();
+        isSteady = stage == Stage.ACTIVE && copy.permitsWrites() && inSyncManager.isSteady() && group.isSteady();
     }
 
     @Override
@@ -214,10 +214,10 @@ public final class PrimaryRole implements Role {
                 && hasProgressed
                 && nowMillis - sampleMillis < Timeouts.PROBE_INTERVAL_MILLIS
                 && writes.hasOnlyWritesAfter(nowMillis - Timeouts.GAP_PROBE_MILLIS)
-                && !group.hasRunningTimeout()) {
+                && !group.hasRunningTimeout()
+                && inSyncManager.isIdle()) {
             return;
         }
-        isSteady = false;
         sampleMillis = nowMillis;
         for (Peer peer : group.getPeers()) {
             if (peer.session != null) {
@@ -225,6 +225,7 @@ public final class PrimaryRole implements Role {
             }
         }
         inSyncManager.sampleOwnDisk(promotionSeqNo);
+        isSteady = isSteady && inSyncManager.isSteady() && group.isSteady();
 
         writes.failWritesDueBy(nowMillis, "no answer from all required copies within " + Timeouts.WRITE_MILLIS + " ms");
     }

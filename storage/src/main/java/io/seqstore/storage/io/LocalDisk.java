@@ -97,7 +97,10 @@ public final class LocalDisk implements Disk {
 
     @Override
     public long getUsableBytes(Path directory) throws IOException {
-        return Files.getFileStore(directory).getUsableSpace();
+        // This is one system call, but returns 0 for an error. A file store reports that, and parses the table of
+        // mounts.
+        long usableBytes = directory.toFile().getUsableSpace();
+        return usableBytes > 0 ? usableBytes : Files.getFileStore(directory).getUsableSpace();
     }
 
     private record ChannelFile(Path path, FileChannel channel) implements DiskFile {

@@ -48,6 +48,27 @@ class IdIndexTest {
         }
     }
 
+    @Property(tries = 20, seed = "1")
+    void tableAgreesWithMapAfterAnyNumberOfUnindexedEntries(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        IdTable table = new IdTable();
+        Map<String, DocumentVersion> expected = new HashMap<>();
+        long seqNo = 0;
+        for (int round = 0; round < 50; round++) {
+            int keyCount = 1 + 100 * round;
+            for (int count = random.nextInt(1 << random.nextInt(13)); count >= 0; count--) {
+                String id = "id-" + random.nextInt(keyCount);
+                expected.put(id, new DocumentVersion(seqNo++, 1, 1, random.nextBoolean()));
+                table.putEntry(IdKey.ofDocument(id).bytes(), expected.get(id));
+            }
+
+            assertThat(table.isEmpty()).isFalse();
+            for (int key = 0; key < keyCount; key++) {
+                assertThat(table.findValue(IdKey.ofDocument("id-" + key))).isEqualTo(expected.get("id-" + key));
+            }
+        }
+    }
+
     @Test
     void filterRejectsMostAbsentKeys() throws IOException {
         IdTable table = new IdTable();

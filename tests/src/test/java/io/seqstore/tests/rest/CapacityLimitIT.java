@@ -50,9 +50,10 @@ class CapacityLimitIT {
         node.checkError("POST /logs-new-default/_bulk {'create':{}}\n{}\n", 429, "above the limit of 5000");
 
         String record = "{'attributes':[{'key':'data_stream.dataset','value':{'stringValue':'%s'}}]}";
-        String export = "POST /v1/logs?timeout=1s {'resourceLogs':[{'scopeLogs':[{'logRecords':[%s]}]}]}";
-        node.checkStatus(export.formatted(record.formatted("new")), 429);
-        assertThat(node.sendRequest(export.formatted(record.formatted("new") + "," + record.formatted("healthy")))
+        String export = "POST /v1/logs?timeout=%s {'resourceLogs':[{'scopeLogs':[{'logRecords':[%s]}]}]}";
+        node.checkStatus(export.formatted("1s", record.formatted("new")), 429);
+        // A hold would outlast the test.
+        assertThat(node.sendRequest(export.formatted("1h", record.formatted("new") + "," + record.formatted("healthy")))
                         .at("/partialSuccess/rejectedLogRecords")
                         .asInt())
                 .isOne();

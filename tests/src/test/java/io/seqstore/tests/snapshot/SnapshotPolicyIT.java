@@ -1,19 +1,20 @@
 package io.seqstore.tests.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
-import io.seqstore.tests.injection.Fault;
 import io.seqstore.tests.injection.NodeFaults;
 import io.seqstore.tests.monitoring.AlertRules;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -155,36 +156,47 @@ class SnapshotPolicyIT {
         return name;
     }
 
-    /** The snapshot waits for a shard that has no primary, because the only node is drained. */
+    /** The snapshot waits for a shard without a primary, and the stopping node for a flush, so it has time to record the failure. */
     @Test
     void staysDueAfterAnOrderlyStopDuringItsSnapshot(@TempDir Path directory, @TempDir Path faultDirectory)
             throws Exception {
         NodeFaults faults = new NodeFaults(faultDirectory);
-        Fault nextDay = new Fault.ClockJump(Duration.ofHours(25).toMillis());
-        try (TestCluster cluster = TestCluster.builder(1)
+        try (TestCluster cluster = TestCluster.builder(3)
                 .withJvmOption(faults.installAgent())
                 .withSetting("path.repo", directory.toString())
                 .start()) {
-            JsonClient client = cluster.getClient();
+            JsonClient client = cluster.getClient("node-3");
             client.put("/_snapshot/backups", Map.of("type", "fs", "settings", Map.of("location", "cluster")))
                     .requireSuccess();
-            client.put("/_cluster/drain/node-1", null).requireSuccess();
-            client.put("/logs?wait_for_active_shards=0", null).requireSuccess();
-            client.put("/_slm/policy/daily", POLICY.formatted("1d", "logs")).requireSuccess();
-            faults.injectFault(nextDay, "node-1");
-            Polling.waitUntil(
-                    "the snapshot runs",
-                    () -> client.get("/_snapshot/backups/*").text().contains("IN_PROGRESS"));
-
-            cluster.stopNodes("node-1");
-            cluster.startNodes("node-1");
-            client.delete("/_cluster/drain/node-1").requireSuccess();
+            client.put("/unflushed", Map.of("settings", Map.of("number_of_replicas", 2)))
+                    .requireSuccess();
             cluster.waitForGreen();
-            // The restart has reset the clock.
-            faults.injectFault(nextDay, "node-1");
+            CompletableFuture<?> stop;
+            try (var _ = faults.stallAtStage("flush.before_manifest", "node-1")) {
+                client.put("/unflushed/_doc/1", "{}").requireSuccess();
+                cluster.getDataNodeNames()
+                        .forEach(name ->
+                                client.put("/_cluster/drain/" + name, null).requireSuccess());
+                client.put("/logs?wait_for_active_shards=0", null).requireSuccess();
+                client.put("/_slm/policy/often", POLICY.formatted("1s", "logs")).requireSuccess();
+                Polling.waitUntil(
+                        "the snapshot runs",
+                        () -> client.get("/_snapshot/backups/*").text().contains("IN_PROGRESS"));
+                stop = CompletableFuture.runAsync(
+                        () -> assertThatCode(() -> cluster.stopNodes("node-1")).doesNotThrowAnyException(),
+                        Thread::startVirtualThread);
 
-            Polling.waitUntil(
-                    "the snapshot is repeated", () -> getPolicy(client, "daily").has("last_success"));
+                AtomicReference<JsonNode> policy = new AtomicReference<>();
+                Polling.waitUntil("the failure is recorded", () -> {
+                    policy.set(getPolicy(client, "often"));
+                    return policy.get().at("/last_failure/details").asText().contains("node stopped");
+                });
+
+                assertThat(policy.get().required("next_execution_millis").asLong())
+                        .isLessThan(
+                                policy.get().requiredAt("/last_failure/time").asLong());
+            }
+            stop.join();
         }
     }
 

@@ -23,6 +23,7 @@ class PipelineDifferentialIT {
     @RegisterExtension
     static final ComparedServers SERVERS = new ComparedServers();
 
+    private static final long SEED = Long.getLong("differential.seed", 1);
     private static final int RANDOM_PIPELINES_PER_ROW = 20;
     private static final int DOCUMENTS_PER_PIPELINE = 25;
 
@@ -47,11 +48,10 @@ class PipelineDifferentialIT {
         return PipelineGrammar.ROWS;
     }
 
-    /** The system property {@code seed} selects other inputs. */
     @ParameterizedTest
     @MethodSource("listGeneratedRows")
     void transformsGeneratedDocumentsAlike(String row) {
-        Random random = new Random(Long.getLong("seed", 1) * 31 + row.hashCode());
+        Random random = new Random(SEED * 31 + row.hashCode());
         String[] parts = row.split(" ## ", 2);
         boolean hasSuccess = false;
         for (String processors : PipelineGrammar.expandAlternatives(parts[0], RANDOM_PIPELINES_PER_ROW, random)) {

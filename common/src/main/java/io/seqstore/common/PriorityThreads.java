@@ -15,11 +15,14 @@ import java.util.concurrent.ThreadFactory;
 /**
  * The threads that every acknowledgment and heartbeat passes. They need little processor time, but would wait for it behind parsing,
  * indexing, searches and compilation at each hop. They get a short slice, which needs Linux 6.12 (journal/802-scheduler-slices.md).
- * A larger share would starve searches, and hide an overload from the health policy (journal/893-ping-storm-on-400-nodes.md).
+ * A larger share for all of them would starve searches, so only the shard loops get one (journal/943-share-of-the-shard-loop.md).
  */
 public final class PriorityThreads {
     /** A thread that wakes up preempts one with a longer slice, and gets no larger share. The default is 0.7 to 3 ms. */
     static final long SLICE_NANOS = 500_000;
+
+    /** About nine times the share of an ordinary thread. It needs {@code RLIMIT_NICE} or {@code CAP_SYS_NICE}. */
+    static final int LARGE_SHARE_NICE = -10;
 
     /** Of {@code sched_setattr}, which older C libraries do not wrap. {@code sched_getattr} has the next number. */
     private static final Map<String, Long> SYSTEM_CALL_NUMBERS = Map.of("amd64", 314L, "aarch64", 274L);
@@ -51,14 +54,19 @@ public final class PriorityThreads {
 
     /** @param factory creates platform threads */
     public static ThreadFactory wrapFactory(ThreadFactory factory) {
+        return wrapFactory(factory, /* largeShare= */ false);
+    }
+
+    /** @param largeShare whether the threads also get {@link #LARGE_SHARE_NICE}, so that their share does not fall with each further runnable thread */
+    public static ThreadFactory wrapFactory(ThreadFactory factory, boolean largeShare) {
         return task -> factory.newThread(() -> {
-            raiseCurrentThread();
+            raiseCurrentThread(largeShare);
             task.run();
         });
     }
 
     /** Does nothing in a process that was started with a nice value or another policy, or if the kernel refuses. */
-    private static void raiseCurrentThread() {
+    private static void raiseCurrentThread(boolean largeShare) {
         Long setNumber = SYSTEM_CALL_NUMBERS.get(System.getProperty("os.arch"));
         if (setNumber == null || !System.getProperty("os.name").equals("Linux")) {
             return;
@@ -70,7 +78,10 @@ public final class PriorityThreads {
                     && attributes.get(JAVA_INT, NICE_OFFSET) == 0) {
                 attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
                 attributes.set(JAVA_LONG, RUNTIME_OFFSET, SLICE_NANOS);
-                var _ = tryCallKernel(setNumber, attributes, 0);
+                if (tryCallKernel(setNumber, attributes, 0) && largeShare) {
+                    attributes.set(JAVA_INT, NICE_OFFSET, LARGE_SHARE_NICE);
+                    var _ = tryCallKernel(setNumber, attributes, 0);
+                }
             }
         }
     }

@@ -27,6 +27,24 @@ class PriorityThreadsTest {
     }
 
     @Test
+    void raisesTheShareOfAThreadIfPermittedButNotOfTheThreadsThatItStarts() throws Exception {
+        int ordinaryNice = readNiceValue();
+        // Without the permission, nice prints a warning and runs its command unchanged.
+        Process probe =
+                new ProcessBuilder("nice", "-n", String.valueOf(PriorityThreads.LARGE_SHARE_NICE), "nice").start();
+        int permittedNice;
+        try (var output = probe.inputReader()) {
+            permittedNice = Integer.parseInt(output.readLine());
+        }
+
+        List<Integer> values = callOnThread(
+                PriorityThreads.wrapFactory(ORDINARY_THREADS, /* largeShare= */ true),
+                () -> List.of(readNiceValue(), callOnThread(ORDINARY_THREADS, PriorityThreadsTest::readNiceValue)));
+
+        assertThat(values).containsExactly(ordinaryNice == 0 ? permittedNice : ordinaryNice, ordinaryNice);
+    }
+
+    @Test
     void shortensTheSliceOfAThreadButNotOfTheThreadsThatItStarts() throws Exception {
         int[] kernelVersion = Arrays.stream(System.getProperty("os.version").split("\\D+", -1))
                 .limit(2)

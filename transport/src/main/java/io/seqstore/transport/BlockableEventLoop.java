@@ -67,11 +67,12 @@ public final class BlockableEventLoop extends SingleThreadIoEventLoop {
         terminationFuture().addListener(_ -> LockSupport.unpark(standbyThread));
     }
 
-    static IoEventLoopGroup createGroup(String threadName, int threadCount, IoHandlerFactory ioHandlerFactory) {
+    static IoEventLoopGroup createGroup(
+            String threadName, int threadCount, boolean largeShare, IoHandlerFactory ioHandlerFactory) {
         AtomicInteger connectionCount = new AtomicInteger();
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
-                PriorityThreads.wrapFactory(new DefaultThreadFactory(threadName, true)),
+                PriorityThreads.wrapFactory(new DefaultThreadFactory(threadName, true), largeShare),
                 ioHandlerFactory) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {

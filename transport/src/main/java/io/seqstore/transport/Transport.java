@@ -112,7 +112,10 @@ public final class Transport implements AutoCloseable {
         // Few threads, because waking one costs more than the work per batch. See journal/040-shard-threads.md.
         int dataLoopCount = Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 4, 1, 16);
         busyPolling = new BusyPolling(settings.get(NodeSettings.NODE_PROCESSORS), dataLoopCount);
-        dataGroup = BlockableEventLoop.createGroup("data-io", dataLoopCount, busyPolling.createIoHandlerFactory());
+        // Loops with a large share must be unable to take more than a quarter of the processors.
+        boolean largeShare = settings.get(NodeSettings.NODE_PROCESSORS) >= 4 * dataLoopCount;
+        dataGroup = BlockableEventLoop.createGroup(
+                "data-io", dataLoopCount, largeShare, busyPolling.createIoHandlerFactory());
         localDeliveryLoop = sharedGroup.next();
         channels = new SocketChannels(tls, settings.get(NodeSettings.NODE_PROCESSORS));
         Endpoint bindEndpoint =

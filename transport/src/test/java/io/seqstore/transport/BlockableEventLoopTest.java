@@ -28,7 +28,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class BlockableEventLoopTest {
-    private final IoEventLoopGroup group = BlockableEventLoop.createGroup("loop", 1, NioIoHandler.newFactory());
+    private final IoEventLoopGroup group =
+            BlockableEventLoop.createGroup("loop", 1, /* largeShare= */ false, NioIoHandler.newFactory());
     private final BlockableEventLoop loop = (BlockableEventLoop) group.next();
 
     @AfterEach

@@ -66,7 +66,7 @@ public final class Timeouts {
     public static final long MAX_ADMISSION_DELAY_MILLIS = 2_000;
 
     /** How long after the start of its catch-up a copy may defer its admission for the other copies of its host. */
-    public static final long ADMISSION_DEFERRAL_MILLIS = 10_000;
+    public static final long ADMISSION_DEFERRAL_MILLIS = 3_000;
 
     /** How long a copy that is catching up may be silent before its session starts again. */
     public static final long SESSION_MILLIS = 10_000;

@@ -31,7 +31,7 @@ class DeferredAdmissionScenarioTest extends Scenario {
         indexDocument("a");
         replicaA.startProcess();
         replicaA.setSyncMillis(120);
-        scheduler.runFor(2_000);
+        scheduler.runFor(800);
         assertThat(getStatus(replicaA).localCheckpoint())
                 .isEqualTo(getStatus(replicaB).localCheckpoint());
         assertThat(isInSyncSet(replicaA)).isFalse();
@@ -50,7 +50,7 @@ class DeferredAdmissionScenarioTest extends Scenario {
 
     @Test
     void deferralEndsAtItsDeadline() {
-        assertThat(measureAdmissionMillis()).isBetween(7_500L, 9_000L);
+        assertThat(measureAdmissionMillis()).isBetween(1_700L, 3_200L);
         assertThat(cluster.findStatus(replicaA.getName(), largeShardId).inSync())
                 .isFalse();
     }

@@ -25,10 +25,10 @@ public final class LoopPacer {
     /** A cluster of four nodes has no more. A busy loop already fills so few connections. */
     static final int FREE_CONNECTION_COUNT = 6;
 
-    static final long CYCLE_NANOS_PER_CONNECTION = TimeUnit.MICROSECONDS.toNanos(400);
+    static final long CYCLE_NANOS_PER_CONNECTION = TimeUnit.MICROSECONDS.toNanos(250);
 
     /** A write takes about five cycles, and a client with a fixed number of connections needs its answers during a burst. */
-    static final long MAX_CYCLE_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+    static final long MAX_CYCLE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
     /** Connections are counted over the current and the previous window of this length. */
     static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -17,3 +17,6 @@ Pacing delayed each shard request by up to 369 ms, whatever its size ([152](152-
 
 The rate is 64 MiB/s at 70%, where the health policy counts a node as loaded, and 128 KiB/s at the limit. A backlog integrates the excess rate, so the integral term alone would oscillate with so steep a curve. It got a proportional
 term, and gains for a delay of 0.35 s by calculation. [Charges](688-backlog-charges.md) still exempt small indices at the limit. Release 0.4.0 reads the same pressure, and delays as before.
+
+In the four pairs of [925](925-admission-by-queue-time.md#measurements), the pressure had stayed at 98% or above on most samples, and now moves between 60 and 80% or is off. It reached 98% for some seconds in one run.
+The summed delays fell from 1,200–1,600 s per node to 140–310. That is not the gain of this change by itself, since the queue also admits fewer requests.

@@ -17,3 +17,5 @@ the slowest searches. A turn left a shard only at four times the usual latency.
 
 A running turn ends only on a starved primary, and a third of them each second: ending a turn makes a smaller segment, and 20 coordinators that leave together would empty the node.
 The price is that a slower machine's shards stay smaller. A coordinator knows the load only of its replication peers.
+
+**Its gain was not measured by itself.** `ShardSelectorTest` checks the choice. Three nodes that share their cores show no difference beyond the noise ([925](925-admission-by-queue-time.md#measurements)).

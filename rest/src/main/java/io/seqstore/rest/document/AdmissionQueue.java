@@ -17,8 +17,11 @@ import java.util.function.LongSupplier;
 final class AdmissionQueue {
     static final long TARGET_LATENCY_MILLIS = 500;
 
-    /** Keeps the stages of a write busy even if one request is larger than the limit. */
+    /** Keeps the stages of a write busy even if one request is larger than the limit. It always holds for the node as a whole. */
     static final int MIN_CONCURRENT_REQUESTS = 4;
+
+    /** Above this latency a tenant's minimum is one request, because many tenants with a few each can overload a cluster too. */
+    static final long MAX_LATENCY_MILLIS = 2 * TARGET_LATENCY_MILLIS;
 
     /** An older request waits for a failed shard and not for its turn, so it no longer counts. */
     static final long MAX_COUNTED_MILLIS = 5_000;
@@ -38,6 +41,8 @@ final class AdmissionQueue {
 
     /** Only the tenants with a waiting or running request. */
     private final Map<String, Tenant> tenants = new HashMap<>();
+
+    private int runningCount;
 
     /** One request, from {@link #submitRequest} to {@link #finishRequest}. */
     static final class Ticket {
@@ -120,7 +125,11 @@ final class AdmissionQueue {
         private long intervalStartMillis = clockMillis.getAsLong();
         private long intervalBytes;
         private long intervalSlowBytes;
+        private long intervalOverdueBytes;
         private int slowIntervalCount;
+
+        /** Whether most bytes of the last interval with a completion took over {@link #MAX_LATENCY_MILLIS}. */
+        private boolean isOverdue;
 
         // Decaying sums, whose ratio is the rate of completions.
         private double completedBytes;
@@ -137,6 +146,7 @@ final class AdmissionQueue {
             while (!runningTickets.isEmpty()
                     && nowMillis - runningTickets.getFirst().startMillis >= MAX_COUNTED_MILLIS) {
                 runningBytes -= runningTickets.removeFirst().byteCount;
+                runningCount--;
             }
             List<Ticket> admitted = new ArrayList<>(1);
             while (!waitingTickets.isEmpty() && hasCapacity(nowMillis)) {
@@ -144,6 +154,7 @@ final class AdmissionQueue {
                 ticket.startMillis = nowMillis;
                 runningTickets.add(ticket);
                 runningBytes += ticket.byteCount;
+                runningCount++;
                 admitted.add(ticket);
             }
             return admitted;
@@ -152,17 +163,20 @@ final class AdmissionQueue {
         void recordCompletion(Ticket ticket, boolean isWritten, long nowMillis) {
             if (runningTickets.remove(ticket)) {
                 runningBytes -= ticket.byteCount;
+                runningCount--;
             }
             if (isWritten) {
                 intervalBytes += ticket.byteCount;
                 intervalSlowBytes += nowMillis - ticket.startMillis > TARGET_LATENCY_MILLIS ? ticket.byteCount : 0;
+                intervalOverdueBytes += nowMillis - ticket.startMillis > MAX_LATENCY_MILLIS ? ticket.byteCount : 0;
             }
             endIntervalIfDue(nowMillis);
         }
 
         private boolean hasCapacity(long nowMillis) {
             return nowMillis >= limitEndMillis
-                    || runningTickets.size() < MIN_CONCURRENT_REQUESTS
+                    || runningCount < MIN_CONCURRENT_REQUESTS
+                    || runningTickets.size() < (isOverdue ? 1 : MIN_CONCURRENT_REQUESTS)
                     || runningBytes < TARGET_LATENCY_MILLIS * completedBytes / elapsedMillis;
         }
 
@@ -176,6 +190,7 @@ final class AdmissionQueue {
             elapsedMillis = decay * elapsedMillis + durationMillis;
             if (intervalBytes > 0) {
                 slowIntervalCount = 2 * intervalSlowBytes > intervalBytes ? slowIntervalCount + 1 : 0;
+                isOverdue = 2 * intervalOverdueBytes > intervalBytes;
             }
             boolean needsLimit = slowIntervalCount >= MIN_SLOW_INTERVAL_COUNT
                     || (nowMillis < limitEndMillis && hasExcess(nowMillis));
@@ -185,6 +200,7 @@ final class AdmissionQueue {
             intervalStartMillis = nowMillis;
             intervalBytes = 0;
             intervalSlowBytes = 0;
+            intervalOverdueBytes = 0;
         }
 
         private boolean hasExcess(long nowMillis) {

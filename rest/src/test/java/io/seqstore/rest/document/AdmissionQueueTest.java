@@ -23,6 +23,7 @@ class AdmissionQueueTest {
     private final Queue<Request> runningRequests = new ArrayDeque<>();
     private final List<Long> latenciesMillis = new ArrayList<>();
     private int refusalCount;
+    private int tenantCount = 1;
 
     private final class Request {
         final long arrivalMillis = nowMillis;
@@ -41,6 +42,18 @@ class AdmissionQueueTest {
         offerLoad(1_000, 0.5);
         assertThat(latenciesMillis).hasSize(50).allMatch(latency -> latency <= STEP_MILLIS);
         assertThat(refusalCount).isZero();
+    }
+
+    /** Four requests of each tenant would take 2 s. The latency oscillates around the one that lowers the minimum. */
+    @Test
+    void manyTenantsWithFewRequestsAreLimitedToo() {
+        tenantCount = 50;
+        offerLoad(20_000, 2);
+        offerLoad(10_000, 2);
+
+        assertThat(latenciesMillis).hasSize(1000);
+        assertThat(latenciesMillis.stream().mapToLong(Long::longValue).average().orElseThrow())
+                .isLessThan(MAX_QUEUE_MILLIS + 1.25 * AdmissionQueue.MAX_LATENCY_MILLIS);
     }
 
     @Test
@@ -88,7 +101,8 @@ class AdmissionQueueTest {
         int submittedCount = 0;
         for (int step = 1; step <= durationMillis / STEP_MILLIS; step++) {
             for (; submittedCount < step * loadFactor; submittedCount++) {
-                waitingRequests.add(submitRequest("flood"));
+                waitingRequests.add(
+                        submitRequest(tenantCount == 1 ? "flood" : "tenant-" + submittedCount % tenantCount));
             }
             nowMillis += STEP_MILLIS;
             Request served = isStalled ? null : runningRequests.poll();

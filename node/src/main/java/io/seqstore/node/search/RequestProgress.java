@@ -1,5 +1,6 @@
 package io.seqstore.node.search;
 
+import io.seqstore.common.StoreException;
 import io.seqstore.node.search.scheduling.SearchAdmission;
 import io.seqstore.node.search.scheduling.SearchScheduler;
 import io.seqstore.search.execution.SliceExecutor;
@@ -40,6 +41,11 @@ final class RequestProgress implements SearchAdmission.Request {
         return ageNanos
                 - Math.min(MAX_EXEMPT_VIEW_NANOS, pendingViewCount > 0 ? ageNanos : viewNanos)
                 - scheduledRequest.getAccountedNanos(nowNanos);
+    }
+
+    @Override
+    public void cancel(StoreException error) {
+        task.cancelWithError(error);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.seqstore.common.RequestTrace;
 import io.seqstore.common.StoreException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,7 +45,7 @@ public final class SearchTask implements AutoCloseable {
     private final long deadlineNanos;
     private final RequestTrace trace;
     private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
-    private volatile boolean isCancellationFinal;
+    private volatile @Nullable StoreException cancellationError;
     private final Map<Object, Object> sharedValues = new ConcurrentHashMap<>();
     private final AtomicLong sharedBytes = new AtomicLong();
     private boolean closed;
@@ -68,14 +69,22 @@ public final class SearchTask implements AutoCloseable {
 
     /** As {@link #cancel}, with an error that clients do not retry. */
     public void cancelPermanently() {
-        isCancellationFinal = true;
+        cancelWithError(createCancellationError(400));
+    }
+
+    /** As {@link #cancel}, with {@code error} as the failure of the remaining work. */
+    public void cancelWithError(StoreException error) {
+        cancellationError = error;
         cancel();
     }
 
     /** Status 503 makes a coordinator try another copy when this node is stopping. */
-    private StoreException createCancellationError() {
-        return new StoreException(
-                isCancellationFinal ? 400 : 503, "task_cancelled_exception", "the search was cancelled");
+    private StoreException getCancellationError() {
+        return Objects.requireNonNullElseGet(cancellationError, () -> createCancellationError(503));
+    }
+
+    private static StoreException createCancellationError(int status) {
+        return new StoreException(status, "task_cancelled_exception", "the search was cancelled");
     }
 
     /** Completes as {@code future} does, or fails as soon as the task is cancelled. */
@@ -83,7 +92,7 @@ public final class SearchTask implements AutoCloseable {
         CompletableFuture<T> result = future.copy();
         var _ = cancellation.thenRun(() -> {
             if (!result.isDone()) {
-                result.completeExceptionally(createCancellationError());
+                result.completeExceptionally(getCancellationError());
             }
         });
         return result;
@@ -92,7 +101,7 @@ public final class SearchTask implements AutoCloseable {
     /** Throws if the search was cancelled. It never pauses. */
     public void checkNotCancelled() {
         if (cancellation.isDone()) {
-            throw createCancellationError();
+            throw getCancellationError();
         }
     }
 

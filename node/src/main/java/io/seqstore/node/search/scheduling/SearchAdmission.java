@@ -1,16 +1,16 @@
 package io.seqstore.node.search.scheduling;
 
 import io.seqstore.common.StoreException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Refuses searches on a data node by the time that its requests have queued. It refuses only on arrival, before any node has spent time
+ * Refuses searches on a data node by the time that its requests have queued. It refuses on arrival, before any node has spent time
  * on the search. A burst is admitted whole: the node is overloaded only once requests have been late for seconds while further ones
  * arrived. A share that uses much less than those with late requests is always admitted. It has no clock or threads. Thread-safe.
  */
@@ -18,14 +18,20 @@ public final class SearchAdmission {
     /** Tells a coordinator that another node might serve the request. */
     public static final String OVERLOAD_ERROR_TYPE = "search_queue_timeout_exception";
 
-    /** This many requests are admitted however long they queue, so that a few clients that wait for their answers are never refused. */
+    /** Fewer requests are no overload however long they queue, so that a few clients that wait for their answers are never refused. */
     static final int MIN_REQUEST_COUNT = 16;
 
     /** A request that has queued for this long is late. On an overloaded node, half of it is. */
     private static final long LATE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** On an overloaded node, this wait is late also among few requests. Arrivals of idle shares would otherwise keep passing it. */
+    private static final long STARVED_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     /** How long requests must be late without a break until the node is overloaded. */
     private static final long ONSET_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** When the overload begins, younger requests are refused too. Their clients then still learn of it within 2 s. */
+    private static final long MAX_REVOKED_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1800);
 
     /** The overload ends once no arrival has found a late request for this long. */
     private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -45,15 +51,19 @@ public final class SearchAdmission {
 
         /** Returns the time for which its jobs have held slots. */
         long getSlotNanos();
+
+        void cancel(StoreException error);
     }
 
     /** An admitted request. */
     public static final class Permit {
         private final String shareKey;
         private final Request request;
+        private final long arrivalNanos;
         private long chargedNanos;
 
-        private Permit(String shareKey, Request request) {
+        private Permit(String shareKey, Request request, long arrivalNanos) {
+            this.arrivalNanos = arrivalNanos;
             this.shareKey = shareKey;
             this.request = request;
         }
@@ -65,7 +75,7 @@ public final class SearchAdmission {
         OVERLOADED
     }
 
-    private final Set<Permit> permits = new HashSet<>();
+    private final Set<Permit> permits = new LinkedHashSet<>();
     private final Set<String> lateShareKeys = new HashSet<>();
 
     /** The decayed slot time of each share since requests became late. */
@@ -84,19 +94,16 @@ public final class SearchAdmission {
     /** Throws status 429 with {@link #OVERLOAD_ERROR_TYPE} if the request is refused. The caller must release the permit. */
     public synchronized Permit admitRequest(String shareKey, Request request, long nowNanos) {
         if (nowNanos - scanNanos >= SCAN_INTERVAL_NANOS) {
+            boolean wasOverloaded = state == State.OVERLOADED;
             scanRequests(nowNanos);
+            if (!wasOverloaded && state == State.OVERLOADED) {
+                revokeRecentPermits(nowNanos);
+            }
         }
-        if (state == State.OVERLOADED
-                && permits.size() >= MIN_REQUEST_COUNT
-                && !lateShareKeys.isEmpty()
-                && (lateShareKeys.contains(shareKey) || getUsageNanos(shareKey) >= lightUsageNanos)) {
-            throw new StoreException(
-                    429,
-                    OVERLOAD_ERROR_TYPE,
-                    "searches arrive faster than a data node serves them, and have queued there for over ["
-                            + TimeUnit.NANOSECONDS.toMillis(LATE_NANOS / 2) + "ms]; retry later");
+        if (isRefused(shareKey)) {
+            throw createOverloadError();
         }
-        Permit permit = new Permit(shareKey, request);
+        Permit permit = new Permit(shareKey, request, nowNanos);
         permits.add(permit);
         return permit;
     }
@@ -106,6 +113,32 @@ public final class SearchAdmission {
         if (state != State.NORMAL) {
             chargeUsage(permit);
         }
+    }
+
+    private boolean isRefused(String shareKey) {
+        return state == State.OVERLOADED
+                && !lateShareKeys.isEmpty()
+                && (lateShareKeys.contains(shareKey) || getUsageNanos(shareKey) >= lightUsageNanos);
+    }
+
+    /** The arrivals of the onset can be a minute of work. The newest go first, since the least has been spent on them. */
+    private void revokeRecentPermits(long nowNanos) {
+        for (Permit permit : List.copyOf(permits).reversed()) {
+            if (nowNanos - permit.arrivalNanos < MAX_REVOKED_AGE_NANOS
+                    && permits.size() > MIN_REQUEST_COUNT
+                    && isRefused(permit.shareKey)) {
+                permits.remove(permit);
+                permit.request.cancel(createOverloadError());
+            }
+        }
+    }
+
+    private static StoreException createOverloadError() {
+        return new StoreException(
+                429,
+                OVERLOAD_ERROR_TYPE,
+                "searches arrive faster than a data node serves them, and have queued there for over ["
+                        + TimeUnit.NANOSECONDS.toMillis(LATE_NANOS / 2) + "ms]; retry later");
     }
 
     private double getUsageNanos(String shareKey) {
@@ -125,7 +158,7 @@ public final class SearchAdmission {
             state = State.NORMAL;
         }
         List<Permit> latePermits = listLatePermits(nowNanos);
-        updateState(!latePermits.isEmpty(), nowNanos);
+        updateState(!latePermits.isEmpty() && permits.size() >= MIN_REQUEST_COUNT, nowNanos);
         lateShareKeys.clear();
         if (state == State.NORMAL) {
             usageNanosByShare.clear();
@@ -144,16 +177,14 @@ public final class SearchAdmission {
     }
 
     private List<Permit> listLatePermits(long nowNanos) {
-        List<Permit> latePermits = new ArrayList<>();
-        if (permits.size() >= MIN_REQUEST_COUNT) {
-            long limitNanos = state == State.OVERLOADED ? LATE_NANOS / 2 : LATE_NANOS;
-            for (Permit permit : permits) {
-                if (permit.request.getQueuedNanos(nowNanos) > limitNanos) {
-                    latePermits.add(permit);
-                }
-            }
+        boolean hasManyRequests = permits.size() >= MIN_REQUEST_COUNT;
+        if (!hasManyRequests && state != State.OVERLOADED) {
+            return List.of();
         }
-        return latePermits;
+        long limitNanos = !hasManyRequests ? STARVED_NANOS : state == State.OVERLOADED ? LATE_NANOS / 2 : LATE_NANOS;
+        return permits.stream()
+                .filter(permit -> permit.request.getQueuedNanos(nowNanos) > limitNanos)
+                .toList();
     }
 
     private void updateState(boolean hasLateRequest, long nowNanos) {

@@ -61,6 +61,11 @@ class SearchAdmissionTest {
         }
 
         @Override
+        public void cancel(StoreException error) {
+            search.markRefused();
+        }
+
+        @Override
         public long getSlotNanos() {
             return request.getSlotNanos();
         }
@@ -164,11 +169,20 @@ class SearchAdmissionTest {
                 .mapToLong(Search::getLatencyMillis)
                 .sorted()
                 .toArray();
-        assertThat(servedMillis.length).isGreaterThan(20 * CAPACITY_PER_SECOND * 95 / 100);
+        assertThat(servedMillis.length).isGreaterThan(20 * CAPACITY_PER_SECOND * 9 / 10);
         assertThat(servedMillis[servedMillis.length / 2]).isLessThan(1500);
         // Shares that were idle pass the others, which lengthens the slowest searches if there are many.
-        assertThat(servedMillis[servedMillis.length - 1]).isLessThan(shareCount == 1 ? 2000 : 10_000);
+        assertThat(servedMillis[servedMillis.length - 1]).isLessThan(shareCount == 1 ? 2000 : 5000);
         assertThat(normal).allMatch(search -> !search.isRefused && search.getLatencyMillis() < 500);
+    }
+
+    @Test
+    void severeOverloadLeavesOnlyTheBacklogOfItsFirstSeconds() {
+        List<Search> searches = offerSearches(8 * CAPACITY_PER_SECOND, 5, _ -> "logs");
+        awaitSearches(searches);
+
+        assertThat(searches).allMatch(search -> search.getLatencyMillis() < (search.isRefused ? 2000 : 20_000));
+        assertThat(searches).filteredOn(search -> search.startMillis < 1000).noneMatch(search -> search.isRefused);
     }
 
     @Test

@@ -114,6 +114,8 @@ public final class LocalCopies {
             public void onCopyClosed(ShardId shardId, CloseReason reason) {
                 copies.remove(shardId);
                 listeners.forEach(listener -> listener.onCopyClosed(shardId, reason));
+                // Unmapping an index takes milliseconds, and one pass can close hundreds.
+                loops.getLoop(shardId).recordProgress();
             }
 
             @Override

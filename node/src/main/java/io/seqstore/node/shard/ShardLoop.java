@@ -109,7 +109,12 @@ public final class ShardLoop implements Executor {
         return result;
     }
 
-    /** Returns when the last pass ended. Unlike a tick, that does not wait for the queued tasks. */
+    /** Shows that a long pass is not blocked. Only on this loop. */
+    void recordProgress() {
+        lastPassMillis = getMonotonicMillis();
+    }
+
+    /** Returns when the last pass ended or recorded progress. Unlike a tick, that does not wait for the queued tasks. */
     public long getLastPassMillis() {
         return lastPassMillis;
     }

@@ -61,6 +61,19 @@ public final class HostContext {
         return progressByNode.computeIfAbsent(nodeName, _ -> new NodeProgress());
     }
 
+    /** Returns whether the copies of several live nodes are silent, and none advances. Keep-alives can still pass, as with a wrong MTU. */
+    public boolean isCutOffFromAllCopies() {
+        int silentCount = 0;
+        for (Map.Entry<String, NodeProgress> entry : progressByNode.entrySet()) {
+            NodeMetadata node = metadata.findNode(entry.getKey());
+            if (entry.getValue().isProgressing(nowMillis)) {
+                return false;
+            }
+            silentCount += node != null && node.isLive() && entry.getValue().isSilent(nowMillis) ? 1 : 0;
+        }
+        return silentCount > 1;
+    }
+
     public RoundTripEstimate getRoundTrip() {
         return roundTrip;
     }

@@ -314,6 +314,7 @@ final class InSyncManager {
         return silentCount > 1
                 || (silentCount == 1
                         && (copy.getHost().getHealthVerdict().isolated()
+                                || copy.getHost().isCutOffFromAllCopies()
                                 || (copy.getMinInSyncCopies() > 1 && hasAnyReplicaReported())));
     }
 

@@ -319,6 +319,10 @@ final class PeerSession implements HistoryStream.Target {
                 confirmedRound,
                 sentRound,
                 nowMillis);
+        if (health.getSilenceMillis(nowMillis) >= Timeouts.STALL_MILLIS / 2
+                && (!reported || health.getStallMillis() >= Timeouts.STALL_MILLIS / 2)) {
+            nodeProgress.recordSilence(nowMillis);
+        }
         if (health.isLagging() || (!reported && health.getSilenceMillis(nowMillis) > Timeouts.STALL_MILLIS)) {
             host.addLaggingNode(peer.identity.nodeName());
             if (peer.isInSync()) {

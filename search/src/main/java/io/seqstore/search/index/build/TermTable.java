@@ -25,6 +25,13 @@ final class TermTable {
     /** {@link ArrayPool} returns a length of exactly twice this. */
     private static final int MAX_SLOT_COUNT = 1 << 15;
 
+    /**
+     * Beyond this many slots, the cache grows only with the lookups. A tail is visited about once a second, so its slots are not in the
+     * processor's cache, and loading one costs more than the duplicate ids that it saves (journal/937-cold-term-tables.md).
+     */
+    private static final int FREE_SLOT_COUNT = 1 << 13;
+
+    private static final int LOOKUPS_PER_SLOT = 64;
     private static final int SET_WORDS = 4;
     private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final long SECOND_MULTIPLIER = 0xC2B2AE3D27D4EB4FL;
@@ -220,11 +227,13 @@ final class TermTable {
     private void resizeCache() {
         nextResizeCheck = 2 * Integer.highestOneBit(termCount);
         int slotCount = cache.length / 2;
-        if (slotCount == MAX_SLOT_COUNT || isRarelyHit()) {
+        int maxSlotCount =
+                Math.clamp(Long.highestOneBit(lookupCount / LOOKUPS_PER_SLOT), FREE_SLOT_COUNT, MAX_SLOT_COUNT);
+        if (slotCount == maxSlotCount || isRarelyHit()) {
             return;
         }
         long[] previous = cache;
-        cache = acquireCache(Math.min(MAX_SLOT_COUNT, 4 * nextResizeCheck));
+        cache = acquireCache(Math.min(maxSlotCount, 4 * nextResizeCheck));
         for (int slot = 0; slot < previous.length; slot += 2) {
             if (previous[slot + 1] == 0) {
                 continue;

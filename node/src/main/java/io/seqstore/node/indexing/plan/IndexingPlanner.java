@@ -181,6 +181,8 @@ public final class IndexingPlanner {
     public void recordImport(long resumeSeqNo, long privateSeqNo) {
         if (pull.hasListing()) {
             admissionSeqNo = Math.min(admissionSeqNo, pull.listedSeqNo);
+            // The copy has built past the listing, and so has not imported its merges.
+            pull.knownVersion = pull.listedSeqNo < lastSealedSeqNo ? OptionalLong.empty() : pull.knownVersion;
             pull.listedSeqNo = PullState.NO_LISTING;
             pull.failureCount = 0;
             pull.resumeSeqNo = resumeSeqNo;

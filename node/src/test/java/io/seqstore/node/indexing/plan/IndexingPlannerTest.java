@@ -13,6 +13,7 @@ import io.seqstore.search.index.segment.SegmentInfo;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 class IndexingPlannerTest {
@@ -312,6 +313,33 @@ class IndexingPlannerTest {
             planner.recordIndexFailure(0);
         }
         assertThat(planner.isSearchReady(closed)).isTrue();
+    }
+
+    @Test
+    void aReplicaThatHasBuiltPastAListingAsksAgainForTheMerges() {
+        IndexingPlanner planner = SimulatedShard.createPlanner();
+        LongFunction<IndexingPlan> planAtSealedSeqNo = sealedSeqNo -> planner.createPlan(new Observation(
+                0,
+                9,
+                new Role(true, "primary", 1, Set.of()),
+                new Observation.Index(
+                        sealedSeqNo,
+                        sealedSeqNo,
+                        -1,
+                        BATCH_OPERATION_COUNT,
+                        false,
+                        limitSeqNo -> limitSeqNo >= 0,
+                        FieldTypes.SETTLED,
+                        false),
+                NO_DEMAND,
+                _ -> true));
+        assertThat(planner.recordListing(planAtSealedSeqNo.apply(0).getPull().id(), 5, 1, false))
+                .isTrue();
+        Task importTask = planAtSealedSeqNo.apply(9).getTasks().getFirst();
+        planner.recordImport(-1, -1);
+        planner.recordCompletion(importTask);
+
+        assertThat(planAtSealedSeqNo.apply(9).getPull()).isNotNull();
     }
 
     /** Run more with {@code -Dseeds=100000}. */

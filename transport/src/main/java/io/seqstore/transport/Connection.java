@@ -22,6 +22,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     /** Small frames are coalesced, and large ones split, into buffers of this size. */
     private static final int WRITE_BUFFER_BYTES = 128 * 1024;
 
+    /** Room for the deferred requests, whose size is not known yet. Each would otherwise get its own buffer. */
+    private static final int DEFERRED_RESERVE_BYTES = 16 * 1024;
+
     /** A frame is accepted whenever less than this is queued, so one frame may exceed it. */
     static final long MAX_QUEUED_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16L << 20, 256L << 20);
 
@@ -127,7 +130,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         ByteBuf buffer = null;
         Frame frame;
         while (channel.isWritable() && (frame = pollFrame()) != null) {
-            long pendingBytes = queuedBytes.getAndAdd(-frame.getEncodedLength());
+            long pendingBytes = queuedBytes.getAndAdd(-frame.getEncodedLength())
+                    + (deferredRequests.isEmpty() ? 0 : DEFERRED_RESERVE_BYTES);
             buffer = reserveBuffer(channel, buffer, Frame.HEADER_BYTES, pendingBytes);
             frame.writeHeader(buffer);
             for (int offset = 0; offset < frame.length(); ) {

@@ -62,7 +62,9 @@ Twenty machines, client ids alone at 165,000 documents/s, one run each. The seco
 With both kinds of traffic, that build took 480 ms per bulk, and its generators queued for up to a minute. A later build with shorter cycles queued for up to 10 s, and sent 110,000 packets a second
 instead of 82,000, for 3 more cores. The limit of 8 ms lies between the two, and was chosen without a run of its own.
 
-Two more changes act on the coordinator. A tick no longer looks up the shard of each young attempt, which had taken 3.3 to 4.9% of the loops on 20 machines, nor visits each merge queue, at most 1.8%. Neither was timed alone.
+In a run through a rack's loss at 12 ms, seven eighths of the time in socket writes was unpaced, probably because client ids had fallen below the trigger's rate.
+
+Three more changes act on the coordinator. A tick no longer looks up the shard of each young attempt, which had taken 3.3 to 4.9% of the loops on 20 machines, nor visits each merge queue, at most 1.8%. Shard requests that leave together share a buffer. None was timed alone.
 
 ## Cost
 

@@ -26,5 +26,5 @@ difference: the loops took 56 µs per document against 58.
 
 ## Cost
 
-While answers are slow, a lost batch or barrier is repaired after up to 320 ms instead of 60 or 20. An answer after more than 1 s is no sample, and the estimate expires after 2 s, so an outage does not delay
+While answers are slow, a lost batch or barrier is repaired after up to 320 ms instead of 60 or 20. An answer after more than 1 s does not raise the estimate, which expires after 2 s without any answer, so an outage does not delay
 what follows it. The timeouts of a promotion and of a new session are unchanged.

@@ -5,7 +5,7 @@ package io.seqstore.replication.copy;
  * message, since repetitions would otherwise add most to the load when answers are slowest. See journal/911-adaptive-resends.md.
  */
 public final class RoundTripEstimate {
-    /** A longer sample indicates a lost message or a pause. */
+    /** A longer sample may come from a lost message or a pause, so it only keeps the estimate from expiring. */
     static final long MAX_SAMPLE_MILLIS = 1_000;
 
     static final long EXPIRY_MILLIS = 2_000;
@@ -20,10 +20,11 @@ public final class RoundTripEstimate {
 
     public void recordAnswer(long firstSendMillis, long nowMillis) {
         long sampleMillis = nowMillis - firstSendMillis;
+        meanMillis = getMeanMillis(nowMillis);
         if (sampleMillis <= MAX_SAMPLE_MILLIS) {
-            meanMillis = (1 - SAMPLE_WEIGHT) * getMeanMillis(nowMillis) + SAMPLE_WEIGHT * sampleMillis;
-            expiryMillis = nowMillis + EXPIRY_MILLIS;
+            meanMillis += SAMPLE_WEIGHT * (sampleMillis - meanMillis);
         }
+        expiryMillis = nowMillis + EXPIRY_MILLIS;
     }
 
     /** Returns a value from {@code minMillis} to {@link Timeouts#MAX_RESEND_MILLIS}. */

@@ -23,6 +23,15 @@ class RoundTripEstimateTest {
     }
 
     @Test
+    void verySlowAnswersKeepTheEstimate() {
+        long timeoutMillis = recordAnswers(50);
+        estimate.recordAnswer(0, NOW_MILLIS + RoundTripEstimate.EXPIRY_MILLIS - 1);
+
+        assertThat(estimate.computeTimeoutMillis(1, NOW_MILLIS + RoundTripEstimate.EXPIRY_MILLIS))
+                .isEqualTo(timeoutMillis);
+    }
+
+    @Test
     void estimateExpires() {
         recordAnswers(50);
 

@@ -3,7 +3,8 @@ package io.seqstore.node.search.view;
 import io.seqstore.common.ShardId;
 import io.seqstore.node.read.CopyChooser;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +32,9 @@ public final class ViewRenewer {
 
     /** A renewal may start this fraction of the maximum age early. */
     private static final int RENEWAL_SLACK_DIVISOR = 5;
+
+    /** Background renewals of a shard overlap up to this number. Its read barriers would share one beyond four. */
+    private static final int MAX_PENDING_RENEWALS = 3;
 
     /** The local copies. */
     public interface Copies {
@@ -106,10 +110,18 @@ public final class ViewRenewer {
         return longestDurationNanos;
     }
 
+    private synchronized long getLongestDurationNanos() {
+        return longestDurationNanos;
+    }
+
     private final class ShardState {
         private final ShardId shardId;
         private @Nullable Renewal latestCompleted;
         private @Nullable Renewal latestStarted;
+
+        /** In the order of their start. */
+        private final List<Renewal> pendingRenewals = new ArrayList<>(1);
+
         private long lastSearchNanos;
 
         ShardState(ShardId shardId) {
@@ -128,11 +140,11 @@ public final class ViewRenewer {
             Renewal renewal;
             synchronized (this) {
                 lastSearchNanos = nanoClock.getAsLong();
-                for (Renewal candidate : Arrays.asList(latestCompleted, latestStarted)) {
-                    if (candidate != null
-                            && lastSearchNanos - candidate.startNanos < maxAgeNanos
-                            && TimeUnit.MILLISECONDS.toNanos(wallClock.getAsLong() - candidate.startMillis)
-                                    < maxAgeNanos) {
+                if (latestCompleted != null && isRecent(latestCompleted, maxAgeNanos)) {
+                    return latestCompleted.coveredSeqNo;
+                }
+                for (Renewal candidate : pendingRenewals) {
+                    if (isRecent(candidate, maxAgeNanos)) {
                         return candidate.coveredSeqNo;
                     }
                 }
@@ -142,8 +154,14 @@ public final class ViewRenewer {
             return renewal.coveredSeqNo;
         }
 
+        private boolean isRecent(Renewal renewal, long maxAgeNanos) {
+            return lastSearchNanos - renewal.startNanos < maxAgeNanos
+                    && TimeUnit.MILLISECONDS.toNanos(wallClock.getAsLong() - renewal.startMillis) < maxAgeNanos;
+        }
+
         private Renewal createRenewal() {
             latestStarted = new Renewal(nanoClock.getAsLong(), wallClock.getAsLong(), new CompletableFuture<>());
+            pendingRenewals.add(latestStarted);
             return latestStarted;
         }
 
@@ -157,9 +175,22 @@ public final class ViewRenewer {
                     scheduleNextRenewal(renewal);
                 }
             });
+            // A successor that waited for a slow renewal would be ready twice that duration after this one began.
+            long intervalNanos = getMaxAgeNanos() / 2;
+            if (intervalNanos >= MIN_RENEWAL_LEAD.toNanos() && getLongestDurationNanos() > intervalNanos) {
+                timer.scheduleAction(
+                        () -> {
+                            if (!renewal.coveredSeqNo.isDone()) {
+                                renewInBackground(renewal);
+                            }
+                        },
+                        intervalNanos,
+                        0);
+            }
         }
 
         private synchronized void scheduleNextRenewal(Renewal completed) {
+            pendingRenewals.remove(completed);
             // Without writes a search waits only for a barrier, so an idle shard is not renewed beyond its last search.
             if (latestCompleted != null
                     && completed.startNanos - lastSearchNanos > MAX_BARRIER_AGE.toNanos()
@@ -182,7 +213,9 @@ public final class ViewRenewer {
         private void renewInBackground(Renewal previous) {
             Renewal renewal;
             synchronized (this) {
-                if (!previous.equals(latestStarted) || !equals(states.get(shardId))) {
+                if (!previous.equals(latestStarted)
+                        || pendingRenewals.size() >= MAX_PENDING_RENEWALS
+                        || !equals(states.get(shardId))) {
                     return;
                 }
                 if (nanoClock.getAsLong() - lastSearchNanos > IDLE_TIMEOUT.toNanos()

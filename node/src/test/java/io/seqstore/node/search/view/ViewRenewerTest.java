@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ViewRenewerTest {
     private static final ShardId SHARD = new ShardId(1, 0);
@@ -107,6 +110,36 @@ class ViewRenewerTest {
         barriers.getLast().complete(20L);
         advanceClock(300);
         assertThat(renewer.awaitRecentView(SHARD)).isCompletedWithValue(20L);
+    }
+
+    /** Without overlap, the longest waits are 600 and 1,200 ms. */
+    @ParameterizedTest
+    @CsvSource({"800, 300", "1200, 700"})
+    void slowRenewalsOverlap(long barrierMillis, long expectedWaitMillis) {
+        completeFirstSearch(barrierMillis);
+        List<Long> startMillisByBarrier = new ArrayList<>(List.of(0L));
+        AtomicLong longestWaitMillis = new AtomicLong();
+        for (int step = 0; step < 20_000; step++) {
+            advanceClock(1);
+            long searchMillis = nowNanos / 1_000_000;
+            var _ = renewer.awaitRecentView(SHARD).thenAccept(startMillis -> {
+                if (searchMillis > 5000) {
+                    longestWaitMillis.accumulateAndGet(
+                            searchMillis - startMillis < 1000 ? nowNanos / 1_000_000 - searchMillis : Long.MAX_VALUE,
+                            Math::max);
+                }
+            });
+            while (startMillisByBarrier.size() < barriers.size()) {
+                startMillisByBarrier.add(searchMillis);
+            }
+            for (int index = 0; index < barriers.size(); index++) {
+                if (searchMillis - startMillisByBarrier.get(index) == barrierMillis) {
+                    barriers.get(index).complete(startMillisByBarrier.get(index));
+                }
+            }
+        }
+        assertThat(longestWaitMillis.get()).isBetween(expectedWaitMillis - 5, expectedWaitMillis + 5);
+        assertThat(barriers).hasSizeLessThanOrEqualTo(42);
     }
 
     @Test

@@ -13,6 +13,13 @@ Stalls and slow disks are judged as before, so no failover is slower. A round tr
 
 The second change came first, and left the removals: the rule that enough responsive copies must remain protects equal replicas only while their sums of lag are nearly equal.
 
+## What remains
+
+On real processes the script then had no removal for lag in three runs. But in two, one of three shards still resigned once, and in one of those the successor removed the old primary.
+Both replicas had really made no progress for 1.8 s, which looks like a partition. The probable cause is TCP's retransmissions while the delay rises; that was not traced.
+
+A limit of three times the replica's steady lag was built for two of those runs, did not prevent it, and was dropped.
+
 ## Tests
 
 `SlowLinkScenarioTest#roundTripsAboveTheLagLimitOnAllLinksRemoveNoCopy` and `#longJitterOnAllLinksRemovesNoCopy`.

@@ -1,11 +1,13 @@
 package io.seqstore.tests.faults;
 
 import static io.seqstore.tests.Polling.waitUntil;
+import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.workload.WorkloadOptions;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,27 @@ class ImpairedLinkIT {
             scenario.waitForWrites();
             scenario.recoverCluster();
             scenario.checkPromises();
+        }
+    }
+
+    /** Release 0.4.0 took writes, because its replicas answered on the connection of their primary. */
+    @Test
+    void takesWritesWhileEachNodeCannotConnectToTheNext() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            scenario.stopWorkload();
+            String[] nodes = scenario.getDataNodesExcept();
+            JsonClient client = scenario.cluster.getClient(nodes[0]);
+            client.put("/ring/_doc/1", "{}").requireSuccess();
+            scenario.cluster.waitForGreen();
+            for (int index = 0; index < nodes.length; index++) {
+                scenario.blockConnections(nodes[index], nodes[(index + 1) % nodes.length]);
+            }
+            expectFailure(
+                    "links-4",
+                    () -> waitUntil(
+                            "a write is acknowledged",
+                            Duration.ofSeconds(10),
+                            () -> client.put("/ring/_doc/2?timeout=1s", "{}").isSuccessful()));
         }
     }
 

@@ -21,7 +21,7 @@ public record IndexingSettings(
         boolean shareSegments) {
     /**
      * The heap that all indexing threads together may use for segments under construction. The open tails may take
-     * another half of it.
+     * another quarter to half of it.
      */
     public static final Setting<Long> MEMORY_LIMIT =
             Setting.ofByteSize("indexing.memory_limit", Runtime.getRuntime().maxMemory() / 5 + "b");
@@ -43,6 +43,9 @@ public record IndexingSettings(
     private static final long MIN_BUFFER_BYTES = 16 << 20;
     private static final long MAX_BUFFER_BYTES = 320 << 20;
 
+    /** A small heap has no room for larger tails under overload (journal/935-tail-budget.md). */
+    private static final long TAIL_RESERVE_BYTES = 64 << 20;
+
     /** Holds a full batch of typical logs. Segments of a third of one take a fifth more space (journal/810-index-bytes.md). */
     private static final long FULL_BATCH_BUFFER_BYTES = 256 << 20;
 
@@ -57,7 +60,7 @@ public record IndexingSettings(
         return new IndexingSettings(
                 threadCount,
                 Math.clamp(memoryBytes / threadCount, 1 << 20, MAX_BUFFER_BYTES),
-                memoryBytes / 2,
+                Math.max(memoryBytes / 4, memoryBytes / 2 - TAIL_RESERVE_BYTES),
                 settings.get(MAX_DELAY),
                 settings.get(BACKLOG_LIMIT),
                 settings.get(SHARE_SEGMENTS));

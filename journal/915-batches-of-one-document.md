@@ -30,8 +30,9 @@ Figures are µs per document for three copies. Each local window includes a `_fl
 |---|---|---|---|---|
 | 225 shards, bulks of 50, 18,000 documents/s, one run after the other | 39.7; 31.9 | 5.7; 3.6 | 9.8; 8.8 | 96.8; 84.0 |
 | 90 shards, bulks of 20, 7,000 documents/s, both at once on the same cores | 50.3; 46.8 | 5.7; 4.0 | 6.1; 4.4 | 127; 115 |
+| 64 shards, bulks of 50, 5,000 documents/s, both at once; after is ba9f69fa, with all changes here and others | 35.5; 29.4 | 3.3; 2.3 | 4.1; 4.3 | 109; 101 |
 
-In the first pair, unchanged threads were 6% cheaper too. In the second, wake-ups and sockets dominate the loops. These are two pairs, not three: further ones ran beside a full build, and did not hold their rate.
+In the first pair, unchanged threads were 6% cheaper too. In the second, wake-ups and sockets dominate the loops. Each is one pair. Another ran beside a full build, and did not hold its rate.
 
 | Two of 20 machines, client ids alone, about 170,000 documents/s | Before | With 4ccb6ef9 and [paced loops](910-paced-shard-loops.md) |
 |---|---|---|
@@ -40,6 +41,8 @@ In the first pair, unchanged threads were 6% cheaper too. In the second, wake-up
 
 `ClusterMetadata.findShard` was 3.8% of those loops. With `ShardCache` it was 0.7% of a local loop, whose total did not change beyond the noise. The longer interval of reviews (2.4% of a loop under mixed traffic), and
 fields in `Batch` for the step that makes it stable (about 3%), were not timed.
+
+The simulator passed 2,000 new seeds from 7,310,000 at ba9f69fa.
 
 ## Costs
 

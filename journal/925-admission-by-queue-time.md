@@ -50,6 +50,8 @@ instead of 6.4, presumably because a short backlog means smaller appends. In pai
 Switching within one cluster every 18 s, in thousands of documents/s: 36 writers took 131 and 107; 300 writers took 105 and 75, without steering 89 and 72, without this queue too 88 and 85, and with the queue and a backlog target of 55% instead
 of 28%, 105 and 62. So no single part explains it, and **90% of the best rate is not shown here.**
 
+With 36 writers instead of 300, four alternating pairs gave 75; 63, 82; 75, 72; 89, and 108; 77 thousand documents/s, a tenth less on average. Search p50 was 0.5 to 2.7 s before, and 0.9 to 1.1 after.
+
 ## The coordinator's CPU
 
 Nothing was changed. On 20 machines the parser threads took 20% of a node: zstd 7.5, verification 4.2 (half of it zstd), splitting 2.0 and choosing types 2.3. HTTP took 3.2. [800](800-request-encoding.md) has measured the faster

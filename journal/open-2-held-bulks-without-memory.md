@@ -18,4 +18,4 @@ or the outage of one index would stop these clients for all others.
 A compressed bulk of winston is recognized only after its decompression. A node that is down, or at its limit of connections or handlers, still holds nothing.
 
 **Tests.** `HeldBulkMemoryIT#bulkOfTheJavaClientWaitsForRequestMemory` was an expected failure. `#bulksBeyondTheirShareStayUnreadAndAreStoredLater` replaces a test that demanded a timeout beyond the share: it requires
-that other clients keep their memory, and that every bulk is stored once. `HttpServerTest#aRequestThatWaitsForMemoryIsServedOnceItIsReleased` covers both retries.
+that other clients keep their memory, and that every bulk is stored once. `HttpServerTest#aRequestThatWaitsForMemoryIsServedOnceItIsReleased` covers the retries of receiving and decompressing, but not that of parsing.

@@ -7,6 +7,6 @@
 **Fix.** `Execution.selectMap` decides at each access. A key names metadata if it is, by identity, a string of the script or its `params`, so a log line still cannot choose its index.
 Other scalar keys get a reserved member name, and a script that leaves one in the document fails. `.empty` and `.message` call their getters.
 
-**Cost.** `ctx.empty` no longer reads a field of that name, as in Painless; `ctx['empty']` does.
+**Cost.** `ctx.empty` no longer read a field of that name, until second-2.
 
 **Test.** `ProcessorsTest.runsScript`; `PipelineDifferentialIT`. The earlier row that expected a literal in a variable to miss the metadata now takes the key from the document.

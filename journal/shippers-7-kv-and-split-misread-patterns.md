@@ -9,6 +9,8 @@ Java can backtrack without reading, as in `(|)(|)(|)...`, which scripts could al
 Translating the syntax for Joni was rejected, because every class and flag would need its own rule.
 A trim option that is no valid class, such as `[]`, stays a list, because 0.4.0 stored it.
 
+second-1 to second-3 later moved the separators back to Joni, with a translation.
+
 **Cost.** Backtracking uses the thread's stack, so a separator such as `(a|b)+` fails on a match of some thousand characters. An unbalanced `[` in a comment of the flag `x` hides the later choices from the count.
 
 **Test.** `JavaRegexTest` compares 100,000 random expressions with `Pattern.split`; `ProcessorsTest`; `PipelineDifferentialIT`.

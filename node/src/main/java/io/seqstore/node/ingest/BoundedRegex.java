@@ -70,7 +70,7 @@ public final class BoundedRegex {
         groups.sort(Comparator.comparingInt(Group::number));
     }
 
-    /** Returns the step listener that gives the matches of a {@link JavaRegex} on one value the same limit on CPU time. */
+    /** Returns the step listener that gives all matches on one value the same limit on CPU time. */
     static Runnable createCpuCheck() {
         CpuBudget budget = new CpuBudget(CPU_LIMIT);
         return () -> {
@@ -124,6 +124,37 @@ public final class BoundedRegex {
         return captures;
     }
 
+    /** Splits {@code text} at each match but an empty one at its start, into at most {@code limit} parts if that is positive. */
+    List<String> splitText(String text, int limit, LongConsumer scratchReserver) {
+        byte[] bytes = text.getBytes(UTF_8);
+        return runAttempts(text, scratchReserver, attempt -> {
+            List<String> parts = new ArrayList<>();
+            int partStart = 0;
+            for (int start = 0; start <= bytes.length && parts.size() + 1 != limit; ) {
+                Matcher matcher = regex.matcherNoRegion(bytes);
+                if (!attempt.findMatch(matcher, start, bytes.length)) {
+                    break;
+                }
+                if (matcher.getEnd() > 0) {
+                    parts.add(decodeRange(bytes, partStart, matcher.getBegin()));
+                    partStart = matcher.getEnd();
+                }
+                start = computeNextStart(matcher, bytes);
+            }
+            parts.add(decodeRange(bytes, partStart, bytes.length));
+            return parts;
+        });
+    }
+
+    /** The search after an empty match starts one character later. */
+    private static int computeNextStart(Matcher matcher, byte[] bytes) {
+        int end = matcher.getEnd();
+        if (end != matcher.getBegin()) {
+            return end;
+        }
+        return end + (end == bytes.length ? 1 : UTF8Encoding.INSTANCE.length(bytes, end, bytes.length));
+    }
+
     /** {@code replacement} must bound the length of the output. */
     public String replaceMatches(String text, Replacement replacement, LongConsumer scratchReserver) {
         byte[] bytes = text.getBytes(UTF_8);
@@ -140,10 +171,7 @@ public final class BoundedRegex {
                 replacement.appendTo(
                         output, number -> decodeRange(bytes, region.getBeg(number), region.getEnd(number)));
                 gapStart = matcher.getEnd();
-                start = gapStart;
-                if (start == matcher.getBegin()) {
-                    start += start == bytes.length ? 1 : UTF8Encoding.INSTANCE.length(bytes, start, bytes.length);
-                }
+                start = computeNextStart(matcher, bytes);
             }
             return output.append(decodeRange(bytes, gapStart, bytes.length)).toString();
         });

@@ -3,7 +3,6 @@ package io.seqstore.node.ingest;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.json.JsonFields;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -14,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@code kv} processor. A key that already has a value becomes an array. Thread-safe. */
 final class KeyValueSplitter {
-    private final JavaRegex pairSeparator;
-    private final JavaRegex valueSeparator;
+    private static final Pattern ESCAPE_OR_RANGE = Pattern.compile("\\\\|[a-z]-[a-z]|[A-Z]-[A-Z]|\\d-\\d");
+    private static final Pattern HYPHEN_BETWEEN_SYMBOLS = Pattern.compile("(?<=[\\p{Punct} &&[^\\\\}]])-(?!\\\\)");
+
+    private final Separator pairSeparator;
+    private final Separator valueSeparator;
     private final Function<IngestDocument, String> targetField;
     private final String keyPrefix;
     private final @Nullable Set<String> includedKeys;
@@ -25,8 +27,8 @@ final class KeyValueSplitter {
     private final boolean stripsBrackets;
 
     KeyValueSplitter(JsonFields options) {
-        pairSeparator = new JavaRegex(options.requireString("field_split"));
-        valueSeparator = new JavaRegex(options.requireString("value_split"));
+        pairSeparator = new Separator(options.requireString("field_split"));
+        valueSeparator = new Separator(options.requireString("value_split"));
         targetField = Template.compilePathText(options.getString("target_field", ""));
         keyPrefix = options.getString("prefix", "");
         includedKeys = options.getNode("include_keys") == null ? null : Set.copyOf(options.getStrings("include_keys"));
@@ -36,12 +38,22 @@ final class KeyValueSplitter {
         stripsBrackets = options.getBoolean("strip_brackets", false);
     }
 
-    /** {@code characters} is the content of a character class. Release 0.4.0 also stored lists that are not, such as {@code []}. */
+    /**
+     * {@code characters} is the content of a character class if it is valid as one and has an escape or a range of letters or digits.
+     * Otherwise it is a list, as in release 0.4.0: as a class, {@code "-_} would remove all digits and capitals.
+     */
     private static @Nullable JavaRegex compilePadding(String characters) {
+        if (characters.isEmpty()) {
+            return null;
+        }
+        String list = Pattern.quote(characters);
+        String content = ESCAPE_OR_RANGE.matcher(characters).find()
+                ? HYPHEN_BETWEEN_SYMBOLS.matcher(characters).replaceAll("\\\\-")
+                : list;
         try {
-            return characters.isEmpty() ? null : new JavaRegex("[" + characters + "]");
+            return new JavaRegex("[" + content + "]");
         } catch (PatternSyntaxException _) {
-            return new JavaRegex("[" + Pattern.quote(characters) + "]");
+            return new JavaRegex("[" + list + "]");
         }
     }
 
@@ -50,12 +62,10 @@ final class KeyValueSplitter {
         boolean isRoot = target.isEmpty() || target.equals(FieldPath.SOURCE_PREFIX);
         String pathPrefix = (isRoot ? FieldPath.SOURCE_PREFIX : target + ".") + keyPrefix;
         int keyPrefixLength = pathPrefix.length() - pathPrefix.lastIndexOf('.') - 1;
-        document.reserveScratchMemory(BoundedRegex.SCRATCH_BYTES_PER_CHARACTER * text.length());
         Runnable stepListener = BoundedRegex.createCpuCheck();
-        pairSeparator.splitText(text, 0, stepListener, pair -> {
+        pairSeparator.splitText(text, 0, document::reserveScratchMemory).forEach(pair -> {
             stepListener.run();
-            List<String> parts = new ArrayList<>(2);
-            valueSeparator.splitText(pair, 2, stepListener, parts::add);
+            List<String> parts = valueSeparator.splitText(pair, 2, document::reserveScratchMemory);
             if (parts.size() != 2) {
                 throw StoreException.ofIllegalArgument("a pair of the field's value does not contain [value_split]");
             }

@@ -96,12 +96,11 @@ final class Processors {
 
     private static Consumer<IngestDocument> compileSplit(JsonFields options) {
         FieldPath target = FieldPath.parse(options.getString("target_field", options.requireString("field")));
-        JavaRegex separator = new JavaRegex(options.requireString("separator"));
+        Separator separator = new Separator(options.requireString("separator"));
         int limit = options.getBoolean("preserve_trailing", false) ? -1 : 0;
         return compileTextReader(options, (text, document) -> {
-            document.reserveScratchMemory(BoundedRegex.SCRATCH_BYTES_PER_CHARACTER * text.length());
             ArrayNode array = Json.MAPPER.createArrayNode();
-            separator.splitText(text, limit, BoundedRegex.createCpuCheck(), part -> {
+            separator.splitText(text, limit, document::reserveScratchMemory).forEach(part -> {
                 document.addValueBytes(TextNode.valueOf(part));
                 array.add(part);
             });

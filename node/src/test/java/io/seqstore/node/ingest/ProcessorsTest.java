@@ -40,6 +40,9 @@ class ProcessorsTest {
             {'split':{'field':'a','separator':'\\\\h+'}} => {'a':'bad cafe\\t42'} => {'a':['bad','cafe','42']}
             {'split':{'field':'a','separator':'\\\\Q|\\\\E|(?=[A-Z])'}} => {'a':'a|bC'} => {'a':['a','b','C']}
             {'kv':{'field':'a','field_split':',','value_split':'=','trim_key':'\\\\s','trim_value':'[]'}} => {'a':' size=[s]'} => {'a':' size=[s]','size':'s'}
+            {'kv':{'field':'a','field_split':',','value_split':'=','trim_key':'*-_\\\\s','trim_value':'*-_'}} => {'a':' B=_E2-'} => {'a':' B=_E2-','B':'E2'}
+            {'grok':{'field':'a','patterns':['%{TIMESTAMP_ISO8601:a}']}} => {'a':'2027-01-05 9:05:00 up'} => {'a':'2027-01-05 9:05:00'}
+            {'grok':{'field':'a','patterns':['%{COMMONAPACHELOG_DATATYPED}','%{CISCOTIMESTAMP:a}']}} => {'a':'Jan  5 2027 10:11:12: up'} => {'a':'Jan  5 2027 10:11:12'}
             {'kv':{'field':'{{f}}','field_split':',','value_split':'=','target_field':'{{t}}'}} => {'f':'a','t':'_ingest','a':'p=4'} => {'f':'a','t':'_ingest','a':'p=4','_ingest':{'p':'4'}}
             {'grok':{'field':'a','patterns':['%{SYSLOGLINE}']}},{'remove':{'field':['a','timestamp']}} => {'a':'Jan  5 10:11:12 web (sd-pam)[3]: closed'} \
              => {'logsource':'web','program':'(sd-pam)','pid':'3','message':'closed'}
@@ -258,7 +261,9 @@ class ProcessorsTest {
             ctx[ctx.key] = 'x'; ctx.putAll([ctx.key: 'y']); ctx._id = 'i'; ctx.r = [ctx._index, ctx[ctx.key], ctx['_id']] => ['index','y','i']
             void route(Map d) { d._index += '-2' } ctx.put('_index', 'x'); route(ctx); def key = '_index'; ctx.r = [ctx.get(key), ctx[ctx.key]] => ['x-2',null]
             def levels = [7: 'error', '7': 'text']; ctx.r = [levels[ctx.n], levels.keySet(), ctx.l.empty, ctx.m.empty, ctx.m['empty']] => ['error',[7,'7'],false,false,null]
-            ctx.r = [(ctx.n > 0 ? 1 : 0.5) / 2, (ctx.n > 0 ? 1 : ctx.f) / 2, ctx.n > 0 ? 1 : 0.5]; ctx.r[2] += 0.5 => [0.5,0,1]
+            ctx.r = [(ctx.n > 0 ? 1 : 0.5) / 2, (ctx.n > 0 ? 1 : ctx.f) / 2, ctx.n > 0 ? 1 : 0.5]; ctx.r[2] += 0.5 => [0.5,0,1.5]
+            ctx.r = 250; ctx.r /= 1000.0 => 0.25
+            def cart = ['empty': true]; ctx.r = cart.empty => true
             ctx.m.keySet().remove('b'); ctx.m.remove(null); ctx.r = [ctx.l.stream().anyMatch(v -> v > 0), ctx.m.keySet(), [ctx.f] == [1.5]] => [true,['a'],true]
             def above(def l, int n) { return l.stream().filter(v -> v > n) } ctx.r = [above([1, 5], 2).count(), [1].collect(v -> v * 2)] => [1,[2]]
             """)

@@ -111,7 +111,7 @@ final class ExpressionParser {
         }
     }
 
-    /** @param isMember whether it follows a dot, where a getter precedes the entry of a map */
+    /** @param isMember whether it follows a dot, where a name can stand for a getter */
     private record Element(Expression container, Expression key, boolean isMember, boolean isNullSafe)
             implements Expression {
         @Override
@@ -121,7 +121,9 @@ final class ExpressionParser {
             return switch (object) {
                 case null -> checkNullAccess(isNullSafe, name);
                 case Object _ when !isMember -> Values.getElement(execution, object, resolveIndex(object, name));
-                case Object _ when "empty".equals(name) -> Methods.isEmpty(object);
+                case Object _
+                when "empty".equals(name) && !(object instanceof ObjectNode map && map.has("empty")) ->
+                    Methods.isEmpty(object);
                 case ArrayNode array when "length".equals(name) -> (long) array.size();
                 case Methods.Entry entry when "key".equals(name) -> entry.key();
                 case Methods.Entry entry when "value".equals(name) -> entry.value();
@@ -212,8 +214,7 @@ final class ExpressionParser {
                 Object previous = variable.evaluate(execution);
                 Object value = operand.evaluate(execution);
                 value = variable.assignValue(
-                        execution,
-                        symbol == '=' ? value : Values.calculateCompound(execution, symbol, previous, value));
+                        execution, symbol == '=' ? value : Values.calculate(execution, symbol, previous, value));
                 return returnsPrevious ? previous : value;
             });
         }
@@ -225,7 +226,7 @@ final class ExpressionParser {
             Object key = Element.resolveIndex(container, element.key.evaluate(execution));
             Object previous = symbol == '=' ? null : Values.getElement(execution, container, key);
             Object value = operand.evaluate(execution);
-            value = symbol == '=' ? value : Values.calculateCompound(execution, symbol, previous, value);
+            value = symbol == '=' ? value : Values.calculate(execution, symbol, previous, value);
             Values.setElement(execution, container, key, value);
             return returnsPrevious ? previous : value;
         };

@@ -213,13 +213,6 @@ final class Values {
         };
     }
 
-    /** A compound assignment such as {@code +=} keeps the numeric type of its target. */
-    static Object calculateCompound(
-            Execution execution, char operator, @Nullable Object target, @Nullable Object right) {
-        Object result = calculate(execution, operator, target, right);
-        return target instanceof Long && result instanceof Double decimal ? (Object) decimal.longValue() : result;
-    }
-
     /** Applies a cast, or the type of a variable. Only those of numbers change a value. */
     static @Nullable Object convertValue(String type, @Nullable Object value) {
         return switch (type) {

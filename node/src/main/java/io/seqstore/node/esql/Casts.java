@@ -27,6 +27,9 @@ final class Casts {
 
     private static final Pattern INTERVAL = Pattern.compile("\\s*(-?\\d+)\\s*([A-Za-z]+)\\s*");
 
+    /** A text such as 20270110 is not taken as epoch milliseconds. */
+    private static final Pattern BASIC_DATE = Pattern.compile("\\d{8}");
+
     private static final DateFormat ISO_FORMAT = DateFormat.forPattern("strict_date_optional_time_nanos");
 
     private Casts() {}
@@ -130,7 +133,9 @@ final class Casts {
     static Object parseText(String text, DataType target) {
         return switch (target) {
             case BOOLEAN -> Boolean.parseBoolean(text);
-            case DATE, DATE_NANOS -> target.fromInstant(parseDate(text, ISO_FORMAT));
+            case DATE, DATE_NANOS ->
+                target.fromInstant(
+                        parseDate(text, BASIC_DATE.matcher(text).matches() ? ISO_FORMAT : DateFormat.DEFAULT_NANOS));
             case IP -> target.decodeTerm(IpAddresses.encodeAddress(text));
             case INTEGER, LONG, UNSIGNED_LONG, DOUBLE -> convertNumber(parseNumber(text), target);
             case TIME_DURATION, DATE_PERIOD -> {

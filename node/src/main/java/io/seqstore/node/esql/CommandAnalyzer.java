@@ -56,7 +56,10 @@ final class CommandAnalyzer implements ExpressionAnalyzer.Scope {
         this.evaluation = evaluation;
         expressions = new ExpressionAnalyzer(
                 new Invocation.Environment(
-                        definition.nowMillis(), Locale.forLanguageTag(definition.locale()), evaluation),
+                        definition.nowMillis(),
+                        definition.originYear(),
+                        Locale.forLanguageTag(definition.locale()),
+                        evaluation),
                 new Parameters(definition.parameters(), query.unnamedParameters()));
         FromContext from = query.tree().from();
         if (from == null) {

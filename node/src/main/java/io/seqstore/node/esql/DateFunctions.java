@@ -152,8 +152,10 @@ final class DateFunctions {
                 .map(literal -> (TemporalAmount) requireNonNull(literal.cell()))
                 .filter(candidate -> invocation
                                 .location()
-                                .compileArgument(
-                                        () -> Grid.ofInterval(candidate).countBuckets(fromMillis, toMillis))
+                                .compileArgument(() -> Grid.ofInterval(
+                                                candidate,
+                                                invocation.environment().originYear())
+                                        .countBuckets(fromMillis, toMillis))
                         <= targetCount)
                 .findFirst()
                 .orElse(Period.ofYears(1));
@@ -162,7 +164,10 @@ final class DateFunctions {
 
     /** The call has the buckets' width in milliseconds as a second argument if they start at its multiples. */
     private static Expression bindTruncation(Invocation invocation, TemporalAmount interval, Expression date) {
-        Grid grid = invocation.location().compileArgument(() -> Grid.ofInterval(interval));
+        Grid grid = invocation
+                .location()
+                .compileArgument(
+                        () -> Grid.ofInterval(interval, invocation.environment().originYear()));
         long unitsPerMillisecond = date.type() == DataType.DATE ? 1 : TimeUnit.MILLISECONDS.toNanos(1);
         Invocation truncation = grid.months == 0 && grid.originMillis == 0
                 ? invocation.derive("date_trunc", date, new Literal(DataType.LONG, grid.millis))
@@ -201,11 +206,8 @@ final class DateFunctions {
     }
 
     /** Numbered buckets of {@code millis} or of {@code months}. */
-    private record Grid(long millis, long months, long originMillis) {
-        /** Spans of months and years count from it, as in Elasticsearch. */
-        private static final LocalDate FIRST_MONTH = LocalDate.of(1, 1, 1);
-
-        static Grid ofInterval(TemporalAmount interval) {
+    private record Grid(long millis, long months, long originMillis, LocalDate firstMonth) {
+        static Grid ofInterval(TemporalAmount interval, int originYear) {
             long millis = interval instanceof Duration duration
                     ? duration.toMillis()
                     : DAY_MILLIS * interval.get(ChronoUnit.DAYS);
@@ -214,7 +216,11 @@ final class DateFunctions {
                 throw new IllegalArgumentException("the time span must be positive, and must not mix months and days");
             }
             // The epoch is a Thursday, and weeks start on Monday.
-            return new Grid(millis, months, interval instanceof Period && millis == WEEK_MILLIS ? -3 * DAY_MILLIS : 0);
+            return new Grid(
+                    millis,
+                    months,
+                    interval instanceof Period && millis == WEEK_MILLIS ? -3 * DAY_MILLIS : 0,
+                    LocalDate.of(originYear, 1, 1));
         }
 
         long getNumber(long epochMillis) {
@@ -223,14 +229,14 @@ final class DateFunctions {
                     : Math.floorDiv(
                             LocalDate.ofEpochDay(Math.floorDiv(epochMillis, DAY_MILLIS))
                                             .getLong(ChronoField.PROLEPTIC_MONTH)
-                                    - FIRST_MONTH.getLong(ChronoField.PROLEPTIC_MONTH),
+                                    - firstMonth.getLong(ChronoField.PROLEPTIC_MONTH),
                             months);
         }
 
         long getStart(long number) {
             return months == 0
                     ? Math.multiplyExact(number, millis) + originMillis
-                    : Math.multiplyExact(FIRST_MONTH.plusMonths(number * months).toEpochDay(), DAY_MILLIS);
+                    : Math.multiplyExact(firstMonth.plusMonths(number * months).toEpochDay(), DAY_MILLIS);
         }
 
         long countBuckets(long fromMillis, long toMillis) {

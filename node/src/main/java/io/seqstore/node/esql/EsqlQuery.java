@@ -55,6 +55,7 @@ public final class EsqlQuery {
     private final @Nullable JsonNode filter;
     private final Locale locale;
     private final long nowMillis = FaultPoints.getWallClockMillis();
+    private int originYear;
 
     /** Throws status 400 for an invalid request or a syntax error. */
     public EsqlQuery(JsonFields body) {
@@ -75,6 +76,8 @@ public final class EsqlQuery {
      * shards for theirs.
      */
     public ResultTable execute(Target target, SearchTask task) throws IOException, InterruptedException {
+        // Elasticsearch counts from the year 1, and the shards on release 0.4.0 from the year 0.
+        originYear = target.hasFeatureLevel(Release.FEATURE_LEVEL_0_5_0) ? 1 : 0;
         if (parsedQuery.tree().from() == null) {
             Evaluation evaluation = new Evaluation(task);
             return runSteps(
@@ -136,7 +139,8 @@ public final class EsqlQuery {
                 parsedQuery.usesTime() ? nowMillis : 0,
                 fields,
                 maxHitCount,
-                requiresAllFields);
+                requiresAllFields,
+                originYear);
         return Plan.resolve(definition.encode(), task);
     }
 

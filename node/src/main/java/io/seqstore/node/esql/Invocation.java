@@ -14,7 +14,7 @@ record Invocation(String name, List<Expression> arguments, Location location, En
     private static final int MAX_DEPTH = 300;
 
     /** What a query's functions share while it is analyzed. */
-    record Environment(long nowMillis, Locale locale, Evaluation evaluation) {}
+    record Environment(long nowMillis, int originYear, Locale locale, Evaluation evaluation) {}
 
     /** Returns another operation at the same location. */
     Invocation derive(String newName, Expression... newArguments) {

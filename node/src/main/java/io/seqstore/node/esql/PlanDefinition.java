@@ -15,6 +15,7 @@ import java.util.List;
  * @param nowMillis the value of {@code NOW}
  * @param maxHitCount the result window of the indices
  * @param requiresAllFields whether a shard refuses the plan if it has a matching field that {@code fields} lacks
+ * @param originYear the year from which spans of months count. It is 0 below feature level 4, and then not encoded.
  */
 record PlanDefinition(
         String query,
@@ -23,19 +24,22 @@ record PlanDefinition(
         long nowMillis,
         List<Field> fields,
         int maxHitCount,
-        boolean requiresAllFields) {
+        boolean requiresAllFields,
+        int originYear) {
     /** Returns a string for the JSON body of a search. */
     String encode() {
-        return Base64.getEncoder()
-                .encodeToString(new WireWriter()
-                        .writeString(query)
-                        .writeString(parameters.toString())
-                        .writeString(locale)
-                        .writeLong(nowMillis)
-                        .writeCollection(fields, Field::writeTo)
-                        .writeVarInt(maxHitCount)
-                        .writeBoolean(requiresAllFields)
-                        .toByteArray());
+        WireWriter writer = new WireWriter()
+                .writeString(query)
+                .writeString(parameters.toString())
+                .writeString(locale)
+                .writeLong(nowMillis)
+                .writeCollection(fields, Field::writeTo)
+                .writeVarInt(maxHitCount)
+                .writeBoolean(requiresAllFields);
+        if (originYear != 0) {
+            writer.writeVarInt(originYear);
+        }
+        return Base64.getEncoder().encodeToString(writer.toByteArray());
     }
 
     static PlanDefinition decode(String text) {
@@ -48,7 +52,8 @@ record PlanDefinition(
                     reader.readLong(),
                     reader.readList(Field::readFrom),
                     reader.readVarInt(),
-                    reader.readBoolean());
+                    reader.readBoolean(),
+                    reader.hasRemaining() ? reader.readVarInt() : 0);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

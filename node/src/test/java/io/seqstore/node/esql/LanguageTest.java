@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
+import io.seqstore.node.search.SearchResult;
 import io.seqstore.search.json.JsonFields;
 import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
@@ -26,11 +29,45 @@ class LanguageTest {
     }
 
     private static ResultTable runQuery(String text, Duration timeout) throws Exception {
+        return runQuery(text, timeout, Release.FEATURE_LEVEL_0_5_0);
+    }
+
+    private static ResultTable runQuery(String text, Duration timeout, int featureLevel) throws Exception {
         try (SearchTask task = new SearchTask(new SearchTask.Budget(MEMORY_LIMIT_BYTES), timeout)) {
             return new EsqlQuery(new JsonFields(
                             "esql", Json.MAPPER.createObjectNode().put("query", text)))
-                    .execute(null, task);
+                    .execute(new EmptyTarget(featureLevel), task);
         }
+    }
+
+    private record EmptyTarget(int featureLevel) implements EsqlQuery.Target {
+        @Override
+        public List<EsqlQuery.IndexFields> listLocalFields() {
+            return List.of();
+        }
+
+        @Override
+        public List<EsqlQuery.IndexFields> collectFields() {
+            return List.of();
+        }
+
+        @Override
+        public SearchResult executeSearch(ObjectNode body) {
+            throw new UnsupportedOperationException("the target has no index");
+        }
+
+        @Override
+        public boolean hasFeatureLevel(int level) {
+            return level <= featureLevel;
+        }
+    }
+
+    @Test
+    void countsYearsAsRelease040BelowFeatureLevel4() throws Exception {
+        ResultTable table = runQuery(
+                "ROW a = DATE_TRUNC(5 years, \"2027-01-10\")", Duration.ofMinutes(1), Release.FEATURE_LEVEL_0_4_0);
+
+        assertThat(table.rows().getFirst()).containsExactly("2025-01-01T00:00:00.000Z");
     }
 
     static List<String> listCases() throws IOException {

@@ -12,6 +12,7 @@ import io.seqstore.node.catalog.template.BuiltInComponents;
 import io.seqstore.node.catalog.template.IndexDefinition;
 import io.seqstore.node.catalog.template.Templates;
 import io.seqstore.node.ingest.Pipeline;
+import io.seqstore.node.ingest.PipelineLevels;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.MappingDefinitions;
 import java.util.List;
@@ -39,6 +40,13 @@ public final class CatalogLevels {
                                 && parseJson(create.mappingJson()).has(Mapping.TYPED_SIBLINGS))) {
             FeatureLevels.requireLevel(
                     metadata, Release.FEATURE_LEVEL_0_5_0, "a mapping with typed names beside a flattened field");
+        }
+        for (MetadataChange change : changes) {
+            if (change instanceof MetadataChange.PutEntry put && put.kind().equals(Pipeline.ENTRIES.getKind())) {
+                PipelineLevels.forEachNewFeature(
+                        parseJson(put.json()),
+                        feature -> FeatureLevels.requireLevel(metadata, Release.FEATURE_LEVEL_0_5_0, feature));
+            }
         }
         if (FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_4_0)) {
             return;

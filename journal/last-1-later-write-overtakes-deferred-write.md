@@ -9,12 +9,13 @@
 
 **Cost.** Such items wait although they may be other documents. Items with generated ids, and those that keep their key, do not.
 
-**Second fix.** A later item that kept its key, such as a delete, still overtook a deferred one whose pipeline would have given it that key. Now a later item also waits if it has the deferred id in any index, if it is a delete
-or an update, or if the deferred item has no id, which its pipeline may derive. An item that only follows a deferred one counts as another destination of a held bulk.
+**Second fix.** A later item that kept its key, such as a delete, still overtook a deferred one whose pipeline would have given it that key. Now a later item also waits if it has the deferred id in any index, or if it is a delete
+or an update. An item that only follows a deferred one counts as another destination of a held bulk.
 
 **Rejected.** Deferring every later item with an id. A shipper that gives each line an id and retries little, as Fluent Bit and Vector do by default, would lose healthy lines behind one that waits ([lines-2](lines-2-missing-pipeline-stops-other-lines.md)).
+Doing that only behind an item without an id was built and undone for the same reason: `DocumentApiIT.failsBadBulkItemsAlone` showed a healthy line with 429, which 0.4.0 stored.
 
-**Not covered.** A pipeline replaces the id that the sender gave the deferred item, and a later `index` or `create` names the new id and keeps it.
+**Not covered.** A pipeline sets the id of the deferred item, and a later `index` or `create` names the new id and keeps it.
 
 **Test.** `IngestPipelineIT.defersALaterWriteWhoseKeyAPipelineChanges`, written with the fix. The failure was seen only with the finder's script. For the second fix,
-`defersOnlyTheLaterWritesThatCanReachTheDocumentOfADeferredId`; `defersOnlyTheItemsOfAMissingPipeline` now expects 429 for the items with ids behind one without.
+`defersOnlyTheLaterWritesThatCanReachTheDocumentOfADeferredId`.

@@ -178,13 +178,12 @@ final class PipelineRunner {
     }
 
     /**
-     * Fails each item that could overtake a deferred write to its document. The pipeline of that write can still choose its index, and
-     * derive its id if it has none. No pipeline changes the key of a delete, and rarely that of an update, so they name final keys.
+     * Fails each item that could overtake a deferred write to its document. The pipeline of that write can still choose its index and
+     * id. No pipeline changes the key of a delete, and rarely that of an update, so they name final keys.
      */
     void deferLaterWrites(WriteItems items) {
         Set<String> deferredIds = new HashSet<>();
         StoreException deferral = earlierSliceDeferral;
-        boolean hasUnknownId = deferral != null;
         for (int itemIndex = 0; hasDeferral && itemIndex < items.getItemCount(); itemIndex++) {
             WriteItems.Item item = items.getItem(itemIndex);
             String id = item.header().item().id();
@@ -192,14 +191,12 @@ final class PipelineRunner {
             StoreException failure = item.failure();
             if (failure != null && RejectionPolicy.isDeferral(failure)) {
                 deferral = deferral != null ? deferral : RejectionPolicy.deferLaterWrite(failure);
-                if (id == null) {
-                    hasUnknownId = true;
-                } else {
+                if (id != null) {
                     deferredIds.add(id);
                 }
             } else if (deferral != null
                     && id != null
-                    && (hasUnknownId
+                    && (earlierSliceDeferral != null
                             || deferredIds.contains(id)
                             || action == WriteAction.DELETE
                             || action == WriteAction.UPDATE)) {

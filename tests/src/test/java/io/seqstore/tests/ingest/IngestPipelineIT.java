@@ -177,11 +177,11 @@ class IngestPipelineIT {
                 """;
 
         assertThat(sendBulk("/deferred/_bulk", items).findValuesAsText("status"))
-                .containsExactly("429", "429", "201", "429", "429", "429", "429");
+                .containsExactly("429", "429", "201", "429", "429", "201", "429");
         assertThat(client.post("/deferred/_doc?pipeline=later", "{}").status()).isEqualTo(429);
         putPipeline("later", "{'set':{'field':'a','value':1}}").requireSuccess();
         assertThat(sendBulk("/deferred/_bulk", items).findValuesAsText("status"))
-                .containsExactly("201", "201", "201", "201", "200", "201", "201");
+                .containsExactly("201", "201", "201", "201", "200", "200", "201");
     }
 
     @Test

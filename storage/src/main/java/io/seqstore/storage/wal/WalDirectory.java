@@ -213,7 +213,7 @@ final class WalDirectory {
         }
     }
 
-    private static void writeControlFile(
+    static void writeControlFile(
             Disk disk,
             Path directory,
             WalFormat format,
@@ -221,6 +221,10 @@ final class WalDirectory {
             List<RetainedFile> files,
             Map<ShardId, Long> flushedPositions)
             throws IOException {
+        // TreeMap's copy constructor and putAll trust the size, which other threads change as they create and delete
+        // copies.
+        Map<ShardId, Long> sortedPositions = new TreeMap<>();
+        flushedPositions.forEach(sortedPositions::put);
         FileFormat.WAL_CONTROL.writeFile(
                 disk,
                 directory.resolve(CONTROL_FILE_NAME),
@@ -229,7 +233,7 @@ final class WalDirectory {
                         .writeLong(position)
                         .writeCollection(files, RetainedFile::writeTo)
                         .writeCollection(
-                                new TreeMap<>(flushedPositions).entrySet(),
+                                sortedPositions.entrySet(),
                                 (entry, fields) ->
                                         fields.writeShardId(entry.getKey()).writeLong(entry.getValue())));
     }

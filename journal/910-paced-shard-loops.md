@@ -59,8 +59,8 @@ Twenty machines, client ids alone at 165,000 documents/s, one run each. The seco
 | Before | 162,000 | 19; 11.6; 1.8 | 100; 210 |
 | 16 ms, fsync on the log's thread | 52,000 | 8.8; 6.4; 0.7 | 110; 190 |
 
-With both kinds of traffic, that build took 480 ms per bulk, and its generators queued for up to a minute. A later build with shorter cycles queued for up to 10 s, and sent 110,000 packets a second
-instead of 82,000, for 3 more cores. The limit of 8 ms lies between the two, and was chosen without a run of its own.
+With both kinds of traffic, that build took 480 ms per bulk, and its generators queued for up to a minute. A later run switched between cycles of 16, 8, 4 and 0 ms and found little difference in that latency, whose cause was
+[the loop's share of the processors](943-share-of-the-shard-loop.md). At 8 ms it sent 100,000 packets a second, against 85,000 at 16 and 138,000 unpaced. [940](940-twenty-machines.md) has the runs with the chosen 8 ms.
 
 In a run through a rack's loss at 12 ms, seven eighths of the time in socket writes was unpaced, probably because client ids had fallen below the trigger's rate.
 

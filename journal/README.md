@@ -5,21 +5,21 @@ test or review that found it. Entries describe the code of their time, and curre
 
 | Component | Design decisions | Bugs |
 |---|---|---|
-| Replication and recovery | [15](#replication-and-recovery) | [61](#bugs-replication-and-recovery) |
-| Failure detection and overload | [12](#failure-detection-and-overload) | [17](#bugs-failure-detection-and-overload) |
-| Storage and the column format | [23](#storage-and-the-column-format) | [42](#bugs-storage-and-the-column-format) |
-| HTTP, transport and the write path | [23](#http-transport-and-the-write-path) | [63](#bugs-http-transport-and-the-write-path) |
-| Search index and mappings | [33](#search-index-and-mappings) | [65](#bugs-search-index-and-mappings) |
-| Queries and aggregations | [28](#queries-and-aggregations) | [52](#bugs-queries-and-aggregations) |
+| Replication and recovery | [18](#replication-and-recovery) | [61](#bugs-replication-and-recovery) |
+| Failure detection and overload | [18](#failure-detection-and-overload) | [21](#bugs-failure-detection-and-overload) |
+| Storage and the column format | [25](#storage-and-the-column-format) | [44](#bugs-storage-and-the-column-format) |
+| HTTP, transport and the write path | [24](#http-transport-and-the-write-path) | [93](#bugs-http-transport-and-the-write-path) |
+| Search index and mappings | [36](#search-index-and-mappings) | [67](#bugs-search-index-and-mappings) |
+| Queries and aggregations | [31](#queries-and-aggregations) | [63](#bugs-queries-and-aggregations) |
 | Controllers | [14](#controllers) | [29](#bugs-controllers) |
-| Allocation and restarts | [11](#allocation-and-restarts) | [24](#bugs-allocation-and-restarts) |
-| Catalog, lifecycle and tenants | [13](#catalog-lifecycle-and-tenants) | [39](#bugs-catalog-lifecycle-and-tenants) |
-| Snapshots and archives | [4](#snapshots-and-archives) | [58](#bugs-snapshots-and-archives) |
-| Upgrades | [5](#upgrades) | [22](#bugs-upgrades) |
+| Allocation and restarts | [12](#allocation-and-restarts) | [24](#bugs-allocation-and-restarts) |
+| Catalog, lifecycle and tenants | [13](#catalog-lifecycle-and-tenants) | [42](#bugs-catalog-lifecycle-and-tenants) |
+| Snapshots and archives | [4](#snapshots-and-archives) | [63](#bugs-snapshots-and-archives) |
+| Upgrades | [5](#upgrades) | [26](#bugs-upgrades) |
 | Security | [2](#security) | [21](#bugs-security) |
-| Commands, clients and monitoring | [3](#commands-clients-and-monitoring) | [55](#bugs-commands-clients-and-monitoring) |
-| Benchmarks and scale runs | [15](#benchmarks-and-scale-runs) |  |
-| Tests, reviews and code structure | [31](#tests-reviews-and-code-structure) | [5](#bugs-tests-reviews-and-code-structure) |
+| Commands, clients and monitoring | [3](#commands-clients-and-monitoring) | [61](#bugs-commands-clients-and-monitoring) |
+| Benchmarks and scale runs | [16](#benchmarks-and-scale-runs) |  |
+| Tests, reviews and code structure | [32](#tests-reviews-and-code-structure) | [5](#bugs-tests-reviews-and-code-structure) |
 
 ## Design decisions
 
@@ -42,6 +42,9 @@ test or review that found it. Entries describe the code of their time, and curre
 | [540 Deadlines instead of ticks](540-deadlines-instead-of-ticks.md) | A shard loop sleeps until its next deadline. |
 | [666 Omitting idle shards from a time range](666-omitting-idle-shards.md) | The first design; see 730. |
 | [712 Bounding the heap of an overloaded replica](712-bounding-the-heap-of-an-overloaded-replica.md) | A node bounds the batches that it holds from all primaries together. |
+| [911 Resend timeouts follow the round trip](911-adaptive-resends.md) | Probes and confirmations wait three round trips, so a saturated loop repeats few of them. |
+| [915 Batches of one document](915-batches-of-one-document.md) | Replication and storage take about 30% less for a batch of one document. |
+| [941 One catch-up window for each pair of nodes](941-shared-catch-up-window.md) | Replays take turns in the sum of their shares, and an admission is deferred for at most 3 s. |
 
 ### Failure detection and overload
 
@@ -59,6 +62,12 @@ test or review that found it. Entries describe the code of their time, and curre
 | [676 Primaries leave slow nodes](676-primaries-leave-slow-nodes.md) | The leader hands off the primaries of a node that two healthy peers find slow. |
 | [720 A primary resigns only to a better successor](720-resignation-needs-a-better-successor.md) | If all links are slow, nothing moves. |
 | [841 A paused process refuses clients and searches](841-paused-process-steps-aside.md) | Beside a node that is paused 90% of the time, search p99 fell from 5.9 to 1.9 s, because that node refuses clients and searches. |
+| [920 Breaking the feedback of overload](920-breaking-the-feedback.md) | A loaded node is judged by its progress, and moves share one budget, so overload removes no copy. |
+| [925 Admission by queue time](925-admission-by-queue-time.md) | Excess writes wait before parsing, and get 429 after a second. |
+| [926 Pacing by rate instead of by delay](926-pacing-by-rate.md) | A backlog limits the bytes of each index instead of delaying each request. |
+| [927 Steering generated ids away from busy nodes](927-steering-generated-ids.md) | New turns avoid a node that is short of processor time. |
+| [930 Refusing searches by the time that they queue](930-refusing-searches.md) | A node refuses arriving searches once its queue has been late for three seconds. |
+| [943 The share of the shard loop](943-share-of-the-shard-loop.md) | On four or more processors the loop runs at nice -10, which halves the latency of scattered bulks. |
 
 ### Storage and the column format
 
@@ -87,6 +96,8 @@ test or review that found it. Entries describe the code of their time, and curre
 | [715 Sealing under overwrites](715-sealing-under-overwrites.md) | A pause after a compaction saves a fifth of the CPU of overwrites. |
 | [800 The cost of encoding a request](800-request-encoding.md) | Validating, encoding and verifying a bulk takes a fifth less CPU on container logs, and half the allocation. zstd is half of what remains. |
 | [801 Sealed batches as deltas](801-sealed-batch-deltas.md) | A replica no longer receives the text pages that it holds, so a sealed batch of text without templates takes 27 to 30 bytes per document on the network instead of 93 to 145. |
+| [916 Flushes of small copies](916-flushes-of-small-copies.md) | Faster compression of unsealed rows, and no second manifest for idle copies. |
+| [917 Gets from a mapping, and the rest of the gap to 0.3.0](917-gets-from-a-mapping.md) | Frequently read segments are mapped, which saves about 30% of a get's read thread. |
 
 ### HTTP, transport and the write path
 
@@ -115,6 +126,7 @@ test or review that found it. Entries describe the code of their time, and curre
 | [751 An interpreter for a part of Painless](751-ingest-scripts.md) | Real integrations need scripts in their pipelines. |
 | [802 Short scheduler slices](802-scheduler-slices.md) | A slice of 0.5 ms for the threads that every acknowledgment passes takes 15 to 40% off the median latency of a bulk on busy cores. |
 | [820 Bulks with client ids: what they wait for, and what they cost](820-bulks-with-client-ids.md) | Such bulks probably wait for the pacing of the indexing backlog, and not for the fixed cost of a shard request. Their CPU targets are missed. |
+| [910 Paced shard loops](910-paced-shard-loops.md) | Under scattered bulks, shards share packets and fsyncs in cycles of up to 8 ms. |
 
 ### Search index and mappings
 
@@ -153,6 +165,9 @@ test or review that found it. Entries describe the code of their time, and curre
 | [810 The last bytes of the search index](810-index-bytes.md) | The reference corpus takes 69.2 to 69.9 bytes per document and copy, and container logs 23.1, at about 35 µs per hit of a unique keyword. |
 | [811 Indexing is bound by its instruction count](811-indexing-cpu.md) | Indexing takes 14 to 18% less CPU on logs, and no remaining item is above a sixth of it. |
 | [840 Views beside sealing](840-views-beside-sealing.md) | A searched primary appends before a view asks, and writes its tail beside a new one, which cut search p99 from 357 to 62 ms with one node of three down. |
+| [935 Why indexing doubled under overload, and the budget of the tails](935-tail-budget.md) | Retained tails made every refresh write a segment. Segments are now three to four times as large. |
+| [936 A new primary takes over the tail, and a returning copy needs no new segment](936-taking-over-the-index.md) | After a handoff each document is parsed once; after a crash the lost tails are indexed again. |
+| [937 Term tables of tails are cold](937-cold-term-tables.md) | A table grows only with its lookups, which saves 5% of indexing. |
 
 ### Queries and aggregations
 
@@ -186,6 +201,9 @@ test or review that found it. Entries describe the code of their time, and curre
 | [780 Counting in bulk](780-searches-in-bulk.md) | High-cardinality groups merge sorted terms; cheap searches remain slower than in 0.3.0. |
 | [830 Search CPU: patterns, frequent terms and tails](830-search-cpu.md) | Searches take 1.5 to 1.7 times less CPU than in 0.3.0 on the reference corpus, for a target of 2. Rare tokens, trace ids and patterns of digits remain slower. |
 | [871 Timing the live tail and the requests of dashboards](871-timing-dashboard-requests.md) | A tail costs the same on 10,000 logs as on 3M. `categorize_text` reads one column instead of whole sources, for 2 to 3.5 times less CPU. |
+| [931 Offloading the searches of a slow node](931-offloading-a-slow-node.md) | Searches leave a slow node within a budget, and not while all are busy. |
+| [932 Search threads that yielded their share](932-yielding-search-threads.md) | Yielding gave away the share of searches on busy nodes. |
+| [933 The cost of a wide search](933-cost-of-a-wide-search.md) | Phrases are matched by blocks, and slow renewals of a view overlap. |
 
 ### Controllers
 
@@ -221,6 +239,7 @@ test or review that found it. Entries describe the code of their time, and curre
 | [710 A fixed heap](710-fixed-heap.md) | The long pauses were page faults of a growing heap. |
 | [721 A restarted node warms up before it gets primaries](721-warm-up-before-primaries.md) | Search p99 in a rolling restart fell from about 25 s to 2 s. |
 | [844 The length of the warm-up](844-length-of-the-warm-up.md) | A warm-up ends when its builds stop getting cheaper and 200 searches have run, instead of nearly always taking its limit of 30 s. |
+| [942 Balancing made an added node the hot spot of a new index](942-new-index-on-an-added-node.md) | A target first gets only its share of each index. |
 
 ### Catalog, lifecycle and tenants
 
@@ -293,6 +312,7 @@ test or review that found it. Entries describe the code of their time, and curre
 | [760 The column engine on 400 nodes](760-column-engine-on-400-nodes.md) | On the same machines it answers faster than 0.3.0, for about as much CPU. |
 | [890 Where the time goes at full size](890-where-the-time-goes.md) | On 100 machines, bulks and searches mostly waited for cores, so each document must cost less CPU and fewer bytes on the network. |
 | [892 The targets of 0.4.0](892-targets-of-0-4-0.md) | The targets for disk and the catalog are met; those for ingest CPU and most for tail latency are missed. |
+| [940 The mixed traffic on 20 machines](940-twenty-machines.md) | The collapse is gone, but the targets for CPU and latency are missed. |
 
 ### Tests, reviews and code structure
 
@@ -329,6 +349,7 @@ test or review that found it. Entries describe the code of their time, and curre
 | [888 Independent check of the promises of 0.4.0](888-check-of-promises-in-0-4-0.md) | Recorded faults and an upgrade showed no loss or wrong answer. An abandoned upload can leave blobs in a bucket. |
 | [901 Tests that asserted how much happened in a time](901-tests-that-counted-on-time.md) | Fault points, or more rounds of the workload, replace the races. |
 | [902 Checks of the first fixes of 0.5.0](902-checks-of-the-first-fixes.md) | Independent tests found regressions in most groups of fixes; what is unverified. |
+| [903 Checks of the speed work and the second fixes of 0.5.0](903-checks-of-the-speed-work.md) | Seven bugs were found; what is unverified, and the costs in availability. |
 
 ## Bugs
 
@@ -415,6 +436,10 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A restart left shards red on a node that could not connect to its peers](failover-2-primary-on-a-node-without-egress.md)
 - [Metadata changes failed across a link that writes bypassed](failover-4-metadata-changes-skip-the-relay.md)
 - [A link that dropped only large packets blocked writes](suspects-20-link-drops-large-packets.md)
+- [Equally slow links removed replicas and moved primaries](core-3-equally-slow-links.md)
+- [A primary that received no large packets removed its only replica](links-3-primary-without-large-packets.md)
+- [Faults under overload stalled writes, and a paused node kept returning](open-35-faults-under-overload.md)
+- [Healthy copies were removed under load](open-46-healthy-copies-removed.md)
 
 ### Bugs: storage and the column format
 
@@ -460,6 +485,8 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A flood stage of most of the disk never ended](disk-4-flood-stage-never-ends.md)
 - [Ingest filled the disks past the flood stage, and then no index could be deleted](limits-3-full-disks-prevent-deletion.md)
 - [One flipped bit lost all ids of a batch that had an id with U+FFFD](resend-2-repair-beside-a-replacement-character.md)
+- [One damaged sector cost a salvage up to 32,768 documents](open-4-parity-for-one-sector.md)
+- [Deleting indices could stop a node's storage](wal-1-control-file-during-deletions.md)
 
 ### Bugs: HTTP, transport and the write path
 
@@ -526,6 +553,36 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A pipeline's result for an upsert changed the update of an existing document](suspects-14-pipeline-changes-an-update.md)
 - [One OTLP record made the exporter discard all others](suspects-7-one-otlp-record-discards-an-export.md)
 - [The documented function stored a bulk twice through an alias](suspects-9-resend-through-a-moved-alias.md)
+- [At the shard limit, an OTLP exporter lost and duplicated the records of healthy data streams](last-2-shard-limit-loses-other-records.md)
+- [syslog-ng got status 200 for a bulk whose lines were partly refused](last-4-syslog-ng-gets-200-for-refused-lines.md)
+- [A node without request memory refused bulks that their clients drop](open-2-held-bulks-without-memory.md)
+- [A December date with a weekday was rejected after New Year](reports-3-weekday-after-new-year.md)
+- [Grok dropped repeated captures](reports-6-grok-drops-repeated-captures.md)
+- [`date` rejected formats with `||`](reports-8-date-ignores-later-alternatives.md)
+- [A pipeline of 0.4.0 no longer compiled](second-1-stored-pipeline-stops-compiling.md)
+- [A pipeline of 0.4.0 stored other values](second-2-stored-pipeline-stores-other-values.md)
+- [A pipeline of 0.4.0 rejected valid lines](second-3-stored-pipeline-rejects-valid-lines.md)
+- [Scripts ignored `_index`, and failed on integer keys and `.empty`](shippers-10-script-differs-from-painless.md)
+- [A document that did not grow exceeded the limit on growth](shippers-11-unchanged-size-exceeds-limit.md)
+- [A template inserted nothing for a dotted key](shippers-12-template-omits-dotted-keys.md)
+- [A valid spelling in OTLP JSON failed the whole export](shippers-14-otlp-json-spellings.md)
+- [`kv` removed letters, and `split` misread its separator](shippers-7-kv-and-split-misread-patterns.md)
+- [Standard grok patterns cut values](shippers-8-grok-patterns-cut-values.md)
+- [`UNIX` rejected a double](shippers-9-date-refuses-unix-double.md)
+- [A script removed the last element for an absent one](suite-1-script-removes-last-element.md)
+- [`dissect` dropped an append key before its plain key](suite-10-dissect-drops-appended-value.md)
+- [A script with a circular reference stored null](suite-11-failed-script-stores-null.md)
+- [Four responses of the pipeline API differed](suite-12-pipeline-api-responses.md)
+- [A condition could not fill its own list](suite-2-condition-rejects-local-collection.md)
+- [Listed methods rejected valid documents](suite-3-listed-methods-reject-documents.md)
+- [`json` rejected a null or empty field](suite-4-json-rejects-null.md)
+- [`kv` took templates as names](suite-5-kv-takes-templates-literally.md)
+- [A pipeline's name was empty in templates](suite-6-pipeline-name-is-empty.md)
+- [`remove` and `rename` failed despite `ignore_missing`](suite-7-ignore-missing-with-empty-template.md)
+- [`require_alias` refused a write that a pipeline sends to an alias](suite-8-require-alias-precedes-pipeline.md)
+- [`append` stored duplicate numbers](suite-9-append-stores-duplicate-numbers.md)
+- [A pipeline tripled the size of each emoji](suspects-15-pipeline-triples-emoji.md)
+- [A conditional did not promote its branches](suspects-16-conditional-without-promotion.md)
 
 ### Bugs: search index and mappings
 
@@ -594,6 +651,8 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A resource's map hid a record attribute from its short name](suspects-11-resource-map-hides-record-attribute.md)
 - [Writing texts of distinct tokens exhausted the heap](views-1-memory-of-writing-a-text.md)
 - [An ignored string matches in a segment of 0.4.0 (open)](views-2-ignored-string-in-an-old-segment.md)
+- [A line whose timestamp had no single reading matched no time range](open-12-timestamps-without-a-single-reading.md)
+- [Zone abbreviations gave wrong instants](reports-2-zone-abbreviations.md)
 
 ### Bugs: queries and aggregations
 
@@ -649,6 +708,17 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A scroll omitted hits after a compaction](queries-1-scores-changed-within-a-view.md)
 - [A scroll and a point in time repeated hits after a compaction](queries-2-completions-changed-within-a-view.md)
 - [A leading wildcard used the trigrams of another field](senders-1-trigrams-of-another-field.md)
+- [After a coordinator's crash, the other nodes refused searches for five minutes](limits-2-dead-coordinator-holds-search-memory.md)
+- [A date outside 1677 to 2262 was replaced beside `date_nanos`](piped-10-date-is-clamped.md)
+- [A repeated key multiplied the aggregates](piped-11-repeated-key-multiplies-aggregates.md)
+- [Four functions differed from Elasticsearch](piped-12-four-functions-differ.md)
+- [One unreadable time blocked the tail of a pattern](piped-13-text-time-blocks-tail.md)
+- [One integer from 2^63 on rounded all 64-bit ids](piped-5-64-bit-integers-are-rounded.md)
+- [One index at its field limit failed `FROM app-*`](piped-7-field-past-limit-fails-from.md)
+- [`SORT` tied null with the bound of a type](piped-8-sort-ties-null-with-bound.md)
+- [`WHERE` and `BY` saw other values than a text column showed](piped-9-text-is-read-from-wrong-keyword.md)
+- [Prefix and wildcard terms skipped a `pattern_replace` char filter](queries-5-wildcard-skips-char-filter.md)
+- [A seeded `random_sampler` changed when another index became idle](queries-6-seeded-sample-changes.md)
 
 ### Bugs: controllers
 
@@ -750,6 +820,9 @@ test or review that found it. Entries describe the code of their time, and curre
 - [`"lifecycle": null` kept the retention of a component template](suspects-2-null-lifecycle-ignored.md)
 - [The retention of a stream deleted an archive that its policy was to keep](suspects-3-retention-deletes-kept-archive.md)
 - [One clock that was ahead made `wait_for_snapshot` delete writes that were in no snapshot](tooling-2-snapshot-clock-permits-deletion.md)
+- [A cut-off node reported stale usage as exact](failover-3-stale-usage.md)
+- [After a failover and the rollover of an alias, a stored bulk got 503](last-3-alias-rollover-hides-a-stored-result.md)
+- [A template with an alias that no index could get was accepted](streams-7-template-alias-rejects-lines.md)
 
 ### Bugs: snapshots and archives
 
@@ -811,6 +884,11 @@ test or review that found it. Entries describe the code of their time, and curre
 - [One false 404 made the deletion of an index delete its archive](suspects-5-false-not-found.md)
 - [Another cluster deleted a snapshot between two attempts of its restore](suspects-6-deletion-between-restore-attempts.md)
 - [A retention deleted the newest snapshot of its policy](tooling-5-retention-deletes-newest-snapshot.md)
+- [The deletion of an S3 snapshot took its files from a restore that had just started](deletion-during-start-of-restore.md)
+- [A restore left a live alias without a write index](streams-14-restore-leaves-alias-without-write-index.md)
+- [An orderly stop skipped a scheduled snapshot](streams-6-orderly-stop-skips-snapshot.md)
+- [A restored read-only index became the write index](streams-8-restored-write-index-is-read-only.md)
+- [A restored component broke a newer template](streams-9-restored-component-breaks-template.md)
 
 ### Bugs: upgrades
 
@@ -836,6 +914,10 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A rollback to 0.2.0 reported every search index as corrupt](upgrade-search-format.md)
 - [A listing by 0.4.0 turned a completed archive into `FAILED`](deletion-1-old-listing-fails-an-archive.md)
 - [The finalization removed replicas by an action that 0.1.0 stored without effect](upgrade-6-stored-allocation-drops-replicas.md)
+- [Beside a node of 0.4.0, one date bucket became two](second-4-mixed-releases-split-date-buckets.md)
+- [A new pipeline failed on nodes of 0.4.0](second-5-new-pipeline-fails-on-previous-release.md)
+- [Upgrade-2, upgrade-3 and suspects-12: Searches merged values of different units beside 0.3.0](upgrade-2-values-of-mixed-releases.md)
+- [A stored `index.write.rate_limit` prevented new indices until the finalization](upgrade-4-stored-rate-limit-refuses-writes.md)
 
 ### Bugs: security
 
@@ -918,6 +1000,12 @@ test or review that found it. Entries describe the code of their time, and curre
 - [The migration script ran the default pipeline again](shippers-3-migration-runs-pipelines.md)
 - [`seqstore ingest` reported refused lines as stored](shippers-6-conflict-counted-as-stored.md)
 - [`seqstore ingest` stored lines twice if a pipeline set `_routing` or `_id`](suspects-8-ingest-with-pipeline-keys.md)
+- [Surrounding lines were repeated, skipped and misordered](logview-1-surrounding-lines-on-several-shards.md)
+- [Surrounding lines stopped at a rollover](logview-2-surrounding-lines-stop-at-rollover.md)
+- [A piped query in lowercase showed no lines](logview-3-lowercase-piped-query.md)
+- [A piped result was cut or narrowed without a note](logview-4-piped-result-without-note.md)
+- [Lines of one millisecond were in the order of arrival](logview-5-order-within-a-millisecond.md)
+- [Follow never started after a failed first request](logview-6-follow-after-failed-first-request.md)
 
 ### Bugs: tests, reviews and code structure
 

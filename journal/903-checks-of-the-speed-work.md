@@ -7,6 +7,12 @@ An independent test of the fixes to pipelines, ES|QL, timestamps, parity and tem
 
 It judged two test changes weaker: the seeded sample no longer waits until the other index is idle, and the tests of zones, streams-7 and streams-14 no longer use real servers.
 
+A second reader of the changed checks found these weaker too: `BacklogControllerTest` (0.85 where 0.89 would hold), one wait of `HeldBulkMemoryIT` that nothing asserts, and the older sweeps of `SalvageSweepTest`, which stay at level 3.
+By reading, 0.4.0 skips each new trailing field, and no simulator checker changed.
+
+**salvage-1 is open,** and was found by reading only. [916](916-flushes-of-small-copies.md) compresses unsealed rows with `compressBlockFast`, but `RepairVerifier.hasOriginalCompression` accepts only the frame of `compressBlock`.
+So a salvage rejects the correct repair of one byte there. It must accept both, and the sweep must cover unsealed batches.
+
 ## Not verified
 
 - **No independent test has aimed at the speed changes** (910 to 943), and several have no measurement of their own, or only one pair of runs on a busy machine. Each entry says which.
@@ -14,7 +20,7 @@ It judged two test changes weaker: the seeded sample no longer waits until the o
 - **The new health policy** did not run on 400 nodes, nor the loop's priority on nodes that share a machine.
 - **The first scripts** were rerun only for the ids that were fixed. Those of second-2 and second-3 each keep one failing case, which is an upgrade step. Those of core-3 and links-3 still fail in part.
 - **Not run by the independent test:** the S3 deletion during a restore, scheduled snapshots, usage, searches beside 0.3.0, refused restores and OTLP.
-- **Changed checks without a second reader:** `HeldBulkMemoryIT`, `BacklogControllerTest`, `TailBudgetTest`, `BuildBuffersTest`, `FailureDetectorTest`, `DeferredAdmissionScenarioTest`, and the cases that `PipelineDifferentialIT` lost with the fixes of second-2 and second-3.
+- Nobody checked that each removed expected failure has a successor.
 - Many new tests were written with their fixes and not seen to fail, and several new tests on processes ran fewer than 20 times on one busy core. `HeldBulkMemoryIT` completed 12 repetitions.
 - Open bugs without an expected failure are marked in the [known issues](../docs/known-issues.md).
 
@@ -27,5 +33,6 @@ It judged two test changes weaker: the seeded sample no longer waits until the o
 ## Leads
 
 - The `date` processor takes an Indian `IST` line that is 3.5 hours late for Israeli time.
-- `RepairVerifier` ignores the parity trailer.
+- `RepairVerifier` ignores the parity trailer, so it rejects every repair of such a batch's metadata. That matters beside a second damaged sector.
+- A primary of 0.4.0 does not refuse the pull of its successor, so both can wait for up to 10 s unless a search arrives.
 - The backlog that a first search finds is exempt from pacing, so searches of an index that was flooded for 8 s waited 15 s.

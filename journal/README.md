@@ -349,7 +349,7 @@ test or review that found it. Entries describe the code of their time, and curre
 | [888 Independent check of the promises of 0.4.0](888-check-of-promises-in-0-4-0.md) | Recorded faults and an upgrade showed no loss or wrong answer. An abandoned upload can leave blobs in a bucket. |
 | [901 Tests that asserted how much happened in a time](901-tests-that-counted-on-time.md) | Fault points, or more rounds of the workload, replace the races. |
 | [902 Checks of the first fixes of 0.5.0](902-checks-of-the-first-fixes.md) | Independent tests found regressions in most groups of fixes; what is unverified. |
-| [903 Checks of the speed work and the second fixes of 0.5.0](903-checks-of-the-speed-work.md) | Seven bugs were found; what is unverified, and the costs in availability. |
+| [903 Checks of the speed work and the second fixes of 0.5.0](903-checks-of-the-speed-work.md) | Eight bugs were found; what is unverified, and the costs in availability. |
 
 ## Bugs
 

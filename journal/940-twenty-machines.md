@@ -93,7 +93,17 @@ Generators with client ids needed 25 to 35 s more to work off their own queues. 
 | 99% and no failed search through the loss; the three p99s | **Missed** | Generated ids alone take 56 cores at 41 µs, and the 18 machines had about 63. |
 | In sync 5 s after listening | **Missed:** 21 s; 14 with generated ids alone | [941](941-shared-catch-up-window.md). Its second design, to bypass the log, was not built. |
 | 26 µs with generated ids | **Missed:** 41, which is 16% less than 0.4.0 | [Larger segments](935-tail-budget.md) and [term tables](937-cold-term-tables.md). Encoding is unchanged, and half of it is zstd. |
-| Overwrites, gets and catch-up no dearer than 0.3.0 | See [performance](../docs/performance.md) | [917](917-gets-from-a-mapping.md) |
+| Overwrites, gets and catch-up no dearer than 0.3.0 | **Not shown,** and probably missed for overwrites and client ids | [917](917-gets-from-a-mapping.md). Overwrites got no change of their own. |
+
+Three nodes ran commit 04ecd84a and 0.3.0 alternately, three times each, but the host withheld CPU in five of the six runs.
+
+| | 0.3.0 | 04ecd84a |
+|---|---|---|
+| `overwrite`: µs per document | 51 (28–59) | 60 (56–69) |
+| Its bulk p99, s | 0.67 (0.19–0.69) | 1.6 (1.2–2.7) |
+| `dense-client-ids`: µs per document | 42 (31–58) | 49 (37–57) |
+| `mget`: the same | 54 (32–83) | 30 (21–48) |
+| `catch-up`: in sync; search-ready, s | 0.73 (0.69–2.0); 13 (10–23) | 0.87 (0.69–0.93); 3.0 (2.9–3.5) |
 
 ## Mistakes and leads
 

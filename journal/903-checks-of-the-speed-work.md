@@ -28,7 +28,7 @@ So a salvage rejects the correct repair of one byte there. It must accept both, 
 
 - A loaded node that dies after late heartbeats is absent after up to 6 s, and a slow copy under overload can delay writes for 30 s instead of 20 ([920](920-breaking-the-feedback.md)).
 - In `kill-leader`, at 70% of each build's own peak, the slowest bulk took 299 to 823 ms against 180 to 710 in 0.4.0. In one further run of 0.4.0 and two of 0.5.0, the second of the kill had 327 against 209 and 356 ms,
-  and the maxima of 0.5.0 came 9 s later, on the two saturated nodes. So the failover is not shown to be slower, but the load after it may be.
+  and the maxima of 0.5.0 came 9 s later, on the two saturated nodes. A quiet series was slower in every pair too ([performance](../docs/performance.md#against-040)), at a 19% higher rate. The larger lost tails of [935](935-tail-budget.md) are a suspect, and a run at equal rates is the next step.
 
 ## Leads
 

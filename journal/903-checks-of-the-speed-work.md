@@ -18,7 +18,8 @@ So a salvage rejects the correct repair of one byte there. It must accept both, 
 - **No independent test has aimed at the speed changes** (910 to 943), and several have no measurement of their own, or only one pair of runs on a busy machine. Each entry says which.
 - **Mixed releases.** Heartbeats, `NodePressure`, `ShardFailure`, ES|QL plans and fetched rows have new trailing fields that older releases should skip. Only the existing upgrade tests cover them, and none covers the takeover of a tail.
 - **The new health policy** did not run on 400 nodes, nor the loop's priority on nodes that share a machine.
-- **The first scripts** were rerun only for the ids that were fixed. Those of second-2 and second-3 each keep one failing case, which is an upgrade step. Those of core-3 and links-3 still fail in part.
+- **The first scripts** of all bugs ran on the final code: 266 of 310 passed, and 29 failed for bugs in the known issues. Fourteen cannot start because they wait for feature level 3, and one because it lacks `lost_nodes`.
+  Of the newer scripts, those of second-2 and second-3 each keep one failing case, which is an upgrade step. Those of core-3 and links-3 still fail in part.
 - **Not run by the independent test:** the S3 deletion during a restore, scheduled snapshots, usage, searches beside 0.3.0, refused restores and OTLP.
 - Nobody checked that each removed expected failure has a successor.
 - Many new tests were written with their fixes and not seen to fail, and several new tests on processes ran fewer than 20 times on one busy core. `HeldBulkMemoryIT` completed 12 repetitions.

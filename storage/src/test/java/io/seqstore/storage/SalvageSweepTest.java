@@ -222,6 +222,52 @@ class SalvageSweepTest {
         }
     }
 
+    /** A flush gathers small batches, and compresses them for speed. */
+    @Test
+    void oneDamagedByteOfUnsealedRowsLosesNothing() throws IOException {
+        test.storage.setFeatureLevel(() -> BatchParity.FEATURE_LEVEL);
+        appendDocuments(Layout.COLUMNS_WITH_CLIENT_IDS, 400, /* batchSize= */ 4);
+        test.storage.flushAll();
+        readSingleSegment();
+        for (int offset = FileFormat.HEADER_BYTES; offset < intactContent.length; offset += 97) {
+            byte[] content = intactContent.clone();
+            content[offset] ^= (byte) test.random.nextInt(1, 256);
+
+            assertThat(verifySalvage(content, "offset=" + offset)).isZero();
+            assertThat(damageReports).endsWith("repaired one byte at offset=" + offset + " of " + segmentPath);
+        }
+    }
+
+    @Test
+    void damagedByteOfTheMetadataIsRepairedBesideDamagedParity() throws IOException {
+        test.storage.setFeatureLevel(() -> BatchParity.FEATURE_LEVEL);
+        sealDocuments(Layout.COLUMNS_WITH_CLIENT_IDS, 2000);
+        byte[] content = intactContent.clone();
+        int offset = findFirstIdOffset();
+        content[offset] ^= 1;
+        Arrays.fill(content, content.length - BatchParity.SECTOR_BYTES, content.length, (byte) 0);
+
+        assertThat(verifySalvage(content, "byte and parity")).isZero();
+        assertThat(damageReports).containsExactly("repaired one byte at offset=" + offset + " of " + segmentPath);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void twoDamagedSectorsWithParityAreRepairedOrReported(Layout layout) throws IOException {
+        test.storage.setFeatureLevel(() -> BatchParity.FEATURE_LEVEL);
+        sealDocuments(layout, layout == Layout.COLUMNS_WITH_CLIENT_IDS ? 1600 : 4800);
+        int lossCount = 0;
+        for (int offset = 0; offset < intactContent.length; offset += BatchParity.SECTOR_BYTES) {
+            byte[] content = intactContent.clone();
+            int end = Math.min(content.length, offset + 2 * BatchParity.SECTOR_BYTES);
+            for (int position = offset; position < end; position++) {
+                content[position] = (byte) test.random.nextInt(256);
+            }
+            lossCount += verifySalvage(content, "offset=" + offset);
+        }
+        assertThat(lossCount).isPositive();
+    }
+
     /** Sealing closes a short row block before each one that it copies. */
     @Test
     void metadataOfSealedRowsIsRebuilt() throws IOException {
@@ -278,11 +324,11 @@ class SalvageSweepTest {
         return missingOperations.size();
     }
 
-    private void sealDocuments(Layout layout, int documentCount) throws IOException {
-        for (int firstSeqNo = 0; firstSeqNo < documentCount; firstSeqNo += REQUEST_ITEM_COUNT) {
+    private void appendDocuments(Layout layout, int documentCount, int batchSize) throws IOException {
+        for (int firstSeqNo = 0; firstSeqNo < documentCount; firstSeqNo += batchSize) {
             BatchBuilder builder = new BatchBuilder(1, 1);
             RequestId requestId = RequestId.generate(0, test.random, 0, 1);
-            for (int itemIndex = 0; itemIndex < REQUEST_ITEM_COUNT; itemIndex++) {
+            for (int itemIndex = 0; itemIndex < batchSize; itemIndex++) {
                 String key = new UUID(test.random.nextLong(), test.random.nextLong()) + keySuffix;
                 Operation operation = new Operation(
                         firstSeqNo + itemIndex,
@@ -302,6 +348,10 @@ class SalvageSweepTest {
         }
         test.storage.commitLog();
         test.copy.advanceGlobalCheckpoint(documentCount - 1);
+    }
+
+    private void sealDocuments(Layout layout, int documentCount) throws IOException {
+        appendDocuments(layout, documentCount, REQUEST_ITEM_COUNT);
         test.copy.compact();
         test.storage.flushAll();
         sealedBatch = test.copy
@@ -311,6 +361,10 @@ class SalvageSweepTest {
         assertThat(sealedBatch.isSealed()).isTrue();
         assertThat(sealedBatch.getOperationCount()).isEqualTo(documentCount);
         assertThat(sealedBatch.getSources().hasColumnBlock()).isEqualTo(layout != Layout.ROWS_WITH_GENERATED_IDS);
+        readSingleSegment();
+    }
+
+    private void readSingleSegment() throws IOException {
         assertThat(test.findFiles(".seg")).hasSize(1);
         segmentPath = test.findFiles(".seg").getFirst();
         try (var file = test.disk.openForRead(segmentPath)) {

@@ -47,7 +47,7 @@ public final class BatchParity {
         }
     }
 
-    private static boolean hasParity(Batch batch) {
+    static boolean hasParity(Batch batch) {
         return batch.getEncodedLength()
                 == batch.getMetadataLength() + batch.getSources().getStoredBytes() + SECTOR_BYTES;
     }

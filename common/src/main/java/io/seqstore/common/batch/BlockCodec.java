@@ -12,13 +12,10 @@ import java.util.Arrays;
 
 /** zstd with pooled native contexts. */
 public final class BlockCodec {
-    private static final int COMPRESSION_LEVEL = 1;
-
-    /** A negative level builds no Huffman table. */
-    private static final int FAST_COMPRESSION_LEVEL = -1;
+    static final int COMPRESSION_LEVEL = 1;
 
     /** Faster than the default of 5 or 6, for 0.5% more bytes (journal/122-storage-cpu.md). */
-    private static final int MIN_MATCH_BYTES = 7;
+    static final int MIN_MATCH_BYTES = 7;
 
     private static final ScratchPool<Compressor> COMPRESSORS = new ScratchPool<>(
             () -> new Compressor(new ZstdCompressCtx(), new byte[2 * SourceBlocks.TARGET_BLOCK_BYTES]), _ -> 0);
@@ -45,11 +42,6 @@ public final class BlockCodec {
     /** Returns a zstd frame that is shorter than {@code length}, or else a copy of the input. */
     public static byte[] compressBlock(byte[] payload, int length) {
         return compressBlock(payload, length, COMPRESSION_LEVEL, MIN_MATCH_BYTES);
-    }
-
-    /** As {@link #compressBlock(byte[], int)}, in about 60% of the time and 140% of the bytes. */
-    static byte[] compressBlockFast(byte[] payload, int length) {
-        return compressBlock(payload, length, FAST_COMPRESSION_LEVEL, MIN_MATCH_BYTES);
     }
 
     /** As {@link #compressBlock(byte[], int)}, with other parameters of zstd. */

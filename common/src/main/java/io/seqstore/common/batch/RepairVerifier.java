@@ -54,7 +54,7 @@ final class RepairVerifier {
         return payloadBytes == block.rawLength();
     }
 
-    /** A row block has no digest, but its frame is a function of its payload. A damaged frame is not the output of the compressor. */
+    /** A row block has no digest, but its frame is a function of its payload. A damaged frame is not the output of a compressor. */
     private static boolean hasOriginalCompression(Block block) {
         if (block.storedLength() == block.rawLength()) {
             return true;
@@ -63,8 +63,9 @@ final class RepairVerifier {
         int offset = stored.getPosition();
         byte[] payload = new byte[block.rawLength()];
         BlockCodec.decompressBlock(stored.getBuffer(), offset, block.storedLength(), payload, 0, payload.length);
-        byte[] frame = BlockCodec.compressBlock(payload, payload.length);
-        return Arrays.equals(frame, 0, frame.length, stored.getBuffer(), offset, offset + block.storedLength());
+        byte[] frame = Arrays.copyOfRange(stored.getBuffer(), offset, offset + block.storedLength());
+        return Arrays.stream(RowCompression.values())
+                .anyMatch(compression -> Arrays.equals(frame, compression.compressRows(payload, payload.length)));
     }
 
     /** Throws unless {@code source} is a JSON object, or the empty source of a delete. */
@@ -94,7 +95,8 @@ final class RepairVerifier {
                     usedSources.set(batch.getSourceIndex(index));
                 }
             }
-            return batch.getMetadataLength() + batch.getSources().getStoredBytes() == batch.getEncodedLength();
+            return batch.getMetadataLength() + batch.getSources().getStoredBytes() == batch.getEncodedLength()
+                    || BatchParity.hasParity(batch);
         } catch (RuntimeException e) {
             return false;
         }

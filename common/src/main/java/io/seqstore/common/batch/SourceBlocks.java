@@ -197,7 +197,7 @@ public final class SourceBlocks {
         private final List<Block> blocks = new ArrayList<>();
         private final WireWriter payload;
         private final WireWriter sourceLengths = new WireWriter(0);
-        private boolean isTemporary;
+        private RowCompression compression = RowCompression.DEFAULT;
         private int pendingSourceCount;
         private int sourceCount;
 
@@ -232,7 +232,7 @@ public final class SourceBlocks {
 
         /** See {@link BatchBuilder#markTemporary}. */
         void markTemporary() {
-            isTemporary = true;
+            compression = RowCompression.FAST;
         }
 
         void addBlock(Block block) {
@@ -260,9 +260,7 @@ public final class SourceBlocks {
             int rawLength = payload.getLength();
             byte[] stored = rawLength < MIN_COMPRESSED_BLOCK_BYTES
                     ? payload.toByteArray()
-                    : isTemporary
-                            ? BlockCodec.compressBlockFast(payload.getBuffer(), rawLength)
-                            : BlockCodec.compressBlock(payload.getBuffer(), rawLength);
+                    : compression.compressRows(payload.getBuffer(), rawLength);
             blocks.add(Block.ofRows(pendingSourceCount, rawLength, stored));
             payload.clear();
             sourceLengths.clear();

@@ -21,6 +21,9 @@ public final class WriteResults {
     private final Map<Integer, StoreException> failures = new TreeMap<>();
     private CopyCounts copyCounts = CopyCounts.NONE;
 
+    /** By how much the sources that updates stored exceed their bodies. Only the primary knows it. */
+    private long mergedBytes;
+
     /**
      * The copies of the shard when its primary acknowledged the request.
      *
@@ -81,6 +84,14 @@ public final class WriteResults {
 
     public void setCopyCounts(CopyCounts counts) {
         copyCounts = counts;
+    }
+
+    public long getMergedBytes() {
+        return mergedBytes;
+    }
+
+    public void addMergedBytes(long byteCount) {
+        mergedBytes += byteCount;
     }
 
     public void setResult(int itemIndex, WriteOutcome outcome, long seqNo, long term, long version) {

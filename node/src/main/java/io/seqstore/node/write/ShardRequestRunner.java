@@ -1,5 +1,6 @@
 package io.seqstore.node.write;
 
+import io.seqstore.common.RetryAfter;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteRequest;
@@ -12,6 +13,7 @@ import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
 import io.seqstore.replication.retry.WriteRetry;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -101,6 +103,8 @@ final class ShardRequestRunner {
         /** Cleared at the end, so that an attempt that outlives its request does not retain the client's body. */
         private final AtomicReference<@Nullable PendingRequest> resultReceiver = new AtomicReference<>(this);
 
+        private final BitSet rateLimitedShards = new BitSet(0);
+
         private ShardId shardId;
         private WriteRequest request;
         private WriteRetry retry;
@@ -159,9 +163,13 @@ final class ShardRequestRunner {
                     shard == null || shard.primaryNode() != null ? null : current.findIndex(shardId.indexId());
             if (shard != null && index != null && index.settings().getArchive() != null) {
                 resolveFromArchive(index, shard);
-            } else if (retry.isWaitingUnapplied() && request.hasOnlyGeneratedIds() && !request.hasRouting()) {
+            } else if (retry.isWaitingUnapplied() && fitsAnyShard()) {
                 tryReroute();
             }
+        }
+
+        private boolean fitsAnyShard() {
+            return request.hasOnlyGeneratedIds() && !request.hasRouting();
         }
 
         private boolean isFinished() {
@@ -188,7 +196,7 @@ final class ShardRequestRunner {
         }
 
         /** Moves the request to another shard, if one is available, instead of waiting for this one's primary. */
-        private void tryReroute() {
+        private boolean tryReroute() {
             long nowMillis = ShardLoop.getMonotonicMillis();
             getLoad().startBackoff(nowMillis);
             int shardNumber = selector.findAvailableShard(metadata.get(), request.getItemCount(), nowMillis);
@@ -199,6 +207,16 @@ final class ShardRequestRunner {
                 retry = createRetry();
                 advanceRetry();
             }
+            return shardNumber >= 0;
+        }
+
+        /** The index is above its rate limit only if no shard has room in its part. Each is asked at most once. */
+        private boolean tryAnotherRateLimitPart() {
+            rateLimitedShards.set(shardId.shardNumber());
+            long nowMillis = ShardLoop.getMonotonicMillis();
+            rateLimitedShards.stream()
+                    .forEach(number -> selector.getLoad(number).startBackoff(nowMillis));
+            return nowMillis < deadlineMillis && tryReroute();
         }
 
         @Override
@@ -228,6 +246,9 @@ final class ShardRequestRunner {
 
         @Override
         public void fail(StoreException failure) {
+            if (RetryAfter.findSeconds(failure) != null && fitsAnyShard() && tryAnotherRateLimitPart()) {
+                return;
+            }
             getLoad().startBackoff(ShardLoop.getMonotonicMillis());
             getLoad().recordAbandonment();
             finishRequest(ShardResponse.ofFailure(shardId, request.getRequestId(), request.getItemCount(), failure));

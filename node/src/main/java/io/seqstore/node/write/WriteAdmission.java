@@ -8,6 +8,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.batch.WriteResults;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.node.shard.ShardLoop;
@@ -146,6 +147,9 @@ final class WriteAdmission {
         private final long inFlightBytes;
         private final long arrivalMillis = ShardLoop.getMonotonicMillis();
 
+        /** In bytes per second, or 0 without a limit. */
+        private double shardRateLimit;
+
         PendingAttempt(
                 ShardId shardId,
                 WriteRequest request,
@@ -177,10 +181,9 @@ final class WriteAdmission {
             IndexMetadata index = loop.getMetadata().findIndex(shardId.indexId());
             long indexLimit = index == null ? -1 : index.settings().getWriteRateLimit();
             if (index != null && indexLimit > 0) {
-                WriteRateLimiter rateLimiter = rateLimitersByLoop.get(loops.getLoopIndex(shardId));
-                double shardLimit = (double) indexLimit / index.getShardCount();
-                long nowMillis = ShardLoop.getMonotonicMillis();
-                long waitMillis = rateLimiter.computeWaitMillis(shardId, shardLimit, nowMillis);
+                shardRateLimit = (double) indexLimit / index.getShardCount();
+                long waitMillis =
+                        getRateLimiter().computeWaitMillis(shardId, shardRateLimit, ShardLoop.getMonotonicMillis());
                 if (waitMillis > 0 && !hasPriority()) {
                     rejectAttempt(
                             WriteMetrics.Rejection.RATE_LIMIT,
@@ -191,9 +194,17 @@ final class WriteAdmission {
                                     waitMillis));
                     return;
                 }
-                rateLimiter.recordBytes(shardId, request.getSources().getRawBytes(), shardLimit, nowMillis);
+                chargeRateLimit(request.getSources().getRawBytes());
             }
             checkPressure();
+        }
+
+        private WriteRateLimiter getRateLimiter() {
+            return rateLimitersByLoop.get(loops.getLoopIndex(shardId));
+        }
+
+        private void chargeRateLimit(long byteCount) {
+            getRateLimiter().recordBytes(shardId, byteCount, shardRateLimit, ShardLoop.getMonotonicMillis());
         }
 
         private void checkPressure() {
@@ -294,7 +305,12 @@ final class WriteAdmission {
         }
 
         private void completeExecution(AttemptResult result) {
-            loop.execute(() -> limiter.releaseBytes(shardId, inFlightBytes));
+            loop.execute(() -> {
+                limiter.releaseBytes(shardId, inFlightBytes);
+                if (shardRateLimit > 0 && result instanceof AttemptResult.Completed(WriteResults results)) {
+                    chargeRateLimit(results.getMergedBytes());
+                }
+            });
             sendResult(result);
         }
 

@@ -346,6 +346,7 @@ final class VersionResolver {
             return;
         }
         if (mergedSource != null) {
+            results.addMergedBytes(Math.max(0, mergedSource.length - requestReader.getLength()));
             stageOperation(itemIndex, inheritRouting(request.getItem(itemIndex), id, current), current, mergedSource);
         } else {
             DocumentVersion unchanged = requireNonNull(current, "an update of a missing document cannot be a no-op");

@@ -76,28 +76,6 @@ class KnownAccessBugsIT {
         admin.sendRequest("DELETE /_search/scroll/_all");
     }
 
-    /** One stored source is 500 s of the limit. */
-    @Test
-    void chargesAnUpdateWithItsStoredSource() {
-        String source = "{'payload':'" + "x".repeat(500_000) + "'}";
-        admin.sendRequest("PUT /limited/_doc/1 " + source);
-        admin.sendRequest("PUT /limited/_settings {'index.write.rate_limit':'1kb'}");
-        admin.sendRequest("POST /limited/_update/1 {'doc':{'counter':1}}");
-        JsonResponse secondUpdate = admin.exchangeRequest("POST /limited/_update/1?timeout=1s {'doc':{'counter':2}}");
-        admin.exchangeRequest("PUT /limited/_doc/1?timeout=1s " + source);
-        admin.checkStatus("PUT /limited/_doc/1?timeout=1s " + source, 429);
-        expectFailure("access-10", () -> assertThat(secondUpdate.status()).isEqualTo(429));
-    }
-
-    /** The first source is half a second of the limit, and 30 s of one shard's part. */
-    @Test
-    void acceptsGeneratedIdsBelowTheRateLimit() {
-        admin.sendRequest(
-                "PUT /sharded?wait_for_active_shards=all {'settings':{'number_of_shards':60,'number_of_replicas':0,'index.write.rate_limit':'2kb'}}");
-        admin.sendRequest("POST /sharded/_doc {'payload':'" + "x".repeat(1000) + "'}");
-        expectFailure("failover-5", () -> admin.checkStatus("POST /sharded/_doc?timeout=1s {}", 201));
-    }
-
     @Test
     void listsKeysBesideOneWithDeepMetadata() {
         RestChecker tenant = node.createTenant("nester", "none", "'read'");

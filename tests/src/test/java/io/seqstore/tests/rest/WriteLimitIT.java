@@ -214,6 +214,31 @@ class WriteLimitIT {
         }
     }
 
+    /** One stored source is 500 s of the limit. */
+    @Test
+    void rateLimitChargesAnUpdateWithItsStoredSource() {
+        first.sendRequest("PUT /updated/_doc/1 {'payload':'" + "x".repeat(500_000) + "'}");
+        first.sendRequest("PUT /updated/_settings {'write.rate_limit':'1kb'}");
+
+        first.sendRequest("POST /updated/_update/1 {'doc':{'counter':1}}");
+
+        first.checkError("POST /updated/_update/1 {'doc':{'counter':2}}", 429, "index.write.rate_limit");
+    }
+
+    /** Each source takes one shard 1,000 s ahead of its rate, and a turn has 128 documents. */
+    @Test
+    void generatedIdsUseThePartOfEveryShard() {
+        first.sendRequest(
+                "PUT /parts?wait_for_active_shards=all {'settings':{'number_of_shards':6,'write.rate_limit':6}}");
+        cluster.waitForGreen();
+        String request = "POST /parts/_doc {'payload':'" + "x".repeat(1000) + "'}";
+
+        IntStream.range(0, 6).forEach(_ -> first.checkStatus(request, 201));
+
+        first.checkError(request, 429, "index.write.rate_limit");
+        assertThat(first.countDocuments("parts")).isEqualTo(6);
+    }
+
     @Test
     void rateLimitHoldsAcrossAllNodes() {
         first.checkError("PUT /limited {'settings':{'write.rate_limit':0}}", 400, "index.write.rate_limit");

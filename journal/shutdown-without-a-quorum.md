@@ -29,4 +29,4 @@ The fix is commit c095f03b. **Wrong guess:** that the controllers always know of
 wrote 20 more documents, cut the power and restored both copies. The file then vouched for the image, which was promoted alone and answered without those documents in 2 of 2 runs, although another disk had them.
 Release 0.3.0, and this build without the file, stayed red. A controller image is outside the fault model, but the file made it a silent loss in order to save an operator's command, and the simulator did not cover it.
 
-**Open.** An untried design lets the file waive only the address rule of a sole candidate, and never the comparison with other candidates. `PromotionTest#soleCandidateAtAnotherAddressNeedsAFinalPosition` asserts the present behavior.
+[upgrade-9](upgrade-9-orderly-stop-and-new-address.md) has the narrower design that replaced it.

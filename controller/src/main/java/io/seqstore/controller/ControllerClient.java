@@ -162,6 +162,11 @@ public final class ControllerClient implements AutoCloseable {
         return registrar.registerNode(httpEndpoint, diskId, logPosition, processRecorder, this::adoptIncarnation);
     }
 
+    /** Records on the disk that {@code stoppedIncarnation} acknowledges nothing beyond {@code logPosition}. Blocks. */
+    public void recordStop(long stoppedIncarnation, long logPosition) {
+        registrar.recordStop(stoppedIncarnation, logPosition);
+    }
+
     /** Returns {@link ClusterMetadata#EMPTY} until a controller has answered. */
     public ClusterMetadata getMetadata() {
         return subscription.getMetadata();

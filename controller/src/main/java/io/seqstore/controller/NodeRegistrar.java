@@ -102,7 +102,8 @@ final class NodeRegistrar {
                         incarnationFile.getIncarnation(),
                         startPosition,
                         unstartedProcessIds,
-                        queryComplete))
+                        queryComplete,
+                        incarnationFile.followsOrderlyStop(startPosition)))
                 .thenApplyAsync(
                         committed -> {
                             incarnationFile.recordIncarnation(committed.value());
@@ -111,6 +112,11 @@ final class NodeRegistrar {
                             return committed.value();
                         },
                         diskLoop);
+    }
+
+    /** See {@link IncarnationFile#recordStop}. */
+    void recordStop(long incarnation, long logPosition) {
+        incarnationFile.recordStop(incarnation, logPosition);
     }
 
     private CompletableFuture<Committed> attemptRegistration(RegistrationFactory commandFactory) {
@@ -157,7 +163,8 @@ final class NodeRegistrar {
         PositionQuery query = positionQueries.computeIfAbsent(
                 previous == null ? 0 : previous.incarnation(),
                 previousIncarnation -> new PositionQuery(network, previousIncarnation));
-        return query.askControllers(metadata)
+        return OlderReleaseProbe.requireOlderNodesStopped(network, metadata)
+                .thenCompose(_ -> query.askControllers(metadata))
                 .thenCompose(complete -> commitPreviousPosition(query)
                         .thenCompose(_ -> client.commitCommand(
                                 commandFactory.createCommand(query.getPreviousIncarnation(), complete))))

@@ -88,6 +88,7 @@ public final class Node implements AutoCloseable {
     private final GetService getService;
     private final AdminService adminService;
     private final SearchService searchService;
+    private final FeatureLevelFile levelFile;
     private final IndexingService indexingService;
     private final SuccessorWarmup successorWarmup;
     private volatile boolean joined;
@@ -97,7 +98,7 @@ public final class Node implements AutoCloseable {
         this.settings = settings;
         this.resources = resources;
         resources.push(DirectoryLock.acquire(settings.get(NodeSettings.PATH_DATA)));
-        var levelFile = new FeatureLevelFile(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), Release.CURRENT);
+        levelFile = new FeatureLevelFile(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), Release.CURRENT);
         RuntimeFile.deleteRecordsOfOtherBoots(settings.get(ControllerSettings.PATH_RUNTIME));
         transport = Transport.start(settings, tls);
         resources.push(transport);
@@ -201,6 +202,11 @@ public final class Node implements AutoCloseable {
                     joined = true;
                     LOG.info("node [{}] joined the cluster", getName());
                 }));
+    }
+
+    /** Returns the highest feature level that this node has seen, also in an earlier process, or 0. */
+    public int getDirectoryLevel() {
+        return levelFile.getRecordedLevel();
     }
 
     /** Returns whether a load balancer should send requests to this node. */

@@ -8,6 +8,7 @@ import io.seqstore.common.settings.Settings;
 import io.seqstore.node.Node;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.WriteBlocks;
+import io.seqstore.node.catalog.lifecycle.Finalizer;
 import io.seqstore.node.catalog.lifecycle.LifecycleService;
 import io.seqstore.node.catalog.lifecycle.RolloverService;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
@@ -78,6 +79,7 @@ public final class Server implements AutoCloseable {
     private final BulkWarmup bulkWarmup;
     private final HttpServices services;
     private final LifecycleService lifecycle;
+    private final Finalizer finalizer;
     private final SnapshotService snapshots;
     private final HttpServer httpServer;
     private final ExecutorService pipelineWorkers;
@@ -121,6 +123,7 @@ public final class Server implements AutoCloseable {
         pipelineWorkers = Executors.newFixedThreadPool(
                 processorCount,
                 Thread.ofPlatform().name("pipeline-", 0).daemon().factory());
+        finalizer = new Finalizer(node.getController(), catalog.getMetadataAccess(), node::getDirectoryLevel);
         registerEndpoints(catalog, rollover, revocations);
         InetSocketAddress address =
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
@@ -148,7 +151,7 @@ public final class Server implements AutoCloseable {
                 metadataAccess,
                 () -> waitForMembership(JOIN_TIMEOUT));
         health.register(router);
-        FeatureLevelEndpoints.register(router, node.getController(), metadataAccess);
+        FeatureLevelEndpoints.register(router, node.getController(), finalizer);
         AllocationEndpoints.register(router, node.getController(), node.getAdminService(), certificates);
         new WriteEndpoints(
                         catalog,
@@ -236,6 +239,7 @@ public final class Server implements AutoCloseable {
     public void close() {
         bulkWarmup.stopWarmup();
         lifecycle.close();
+        finalizer.close();
         certificates.close();
         node.leaveCluster();
         httpServer.close();

@@ -84,6 +84,11 @@ public record Handshake(
         return matcher.find() && !matcher.group(1).equals(matcher.group(2));
     }
 
+    /** Returns whether {@code message} has a refusal by a node that shares no feature level with this one, in every release. */
+    public static boolean isReleaseRefusal(String message) {
+        return message.contains(" cannot run with ");
+    }
+
     /** Returns why the node that this handshake describes must refuse {@code peer}, or null if it may accept it. */
     public @Nullable String findRefusalReason(Handshake peer) {
         int requiredLevel = Math.max(featureLevel, peer.featureLevel);

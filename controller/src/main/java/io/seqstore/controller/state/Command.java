@@ -43,6 +43,7 @@ public sealed interface Command {
                         reader.readVarLong(),
                         reader.readLong(),
                         reader.hasRemaining() ? reader.readList(WireReader::readLong) : List.of(),
+                        reader.hasRemaining() && reader.readBoolean(),
                         reader.hasRemaining() && reader.readBoolean());
             case 3 -> new SetNodeState(reader.readString(), reader.readVarLong(), reader.readEnum(NodeState.values()));
             case 4 -> new RecordLogPosition(reader.readString(), reader.readVarLong(), reader.readLong());
@@ -110,6 +111,7 @@ public sealed interface Command {
      * @param logPosition the durable log position before this process appended anything
      * @param unstartedProcessIds earlier processes that ended before they appended anything, so that their first position was final
      * @param positionQueryComplete every controller has told the node the last position that it received from {@code previousIncarnation}
+     * @param followsOrderlyStop the disk says that {@code diskIncarnation} stopped in order, at a position that its log reaches
      */
     record RegisterNode(
             NodeDescriptor descriptor,
@@ -119,7 +121,8 @@ public sealed interface Command {
             long diskIncarnation,
             long logPosition,
             List<Long> unstartedProcessIds,
-            boolean positionQueryComplete)
+            boolean positionQueryComplete,
+            boolean followsOrderlyStop)
             implements Command {
         public RegisterNode(
                 NodeDescriptor descriptor,
@@ -128,7 +131,16 @@ public sealed interface Command {
                 String diskId,
                 long diskIncarnation,
                 long logPosition) {
-            this(descriptor, previousIncarnation, processId, diskId, diskIncarnation, logPosition, List.of(), true);
+            this(
+                    descriptor,
+                    previousIncarnation,
+                    processId,
+                    diskId,
+                    diskIncarnation,
+                    logPosition,
+                    List.of(),
+                    true,
+                    false);
         }
 
         @Override
@@ -137,7 +149,7 @@ public sealed interface Command {
             writer.writeVarLong(previousIncarnation).writeLong(processId);
             writer.writeString(diskId).writeVarLong(diskIncarnation).writeLong(logPosition);
             writer.writeCollection(unstartedProcessIds, (id, output) -> output.writeLong(id));
-            writer.writeBoolean(positionQueryComplete);
+            writer.writeBoolean(positionQueryComplete).writeBoolean(followsOrderlyStop);
         }
     }
 

@@ -27,8 +27,10 @@ final class DiskConfirmationPlanner {
         boolean unproven = node.oldestProvenIncarnation() == node.incarnation();
         if (unproven && node.oldestTrustedIncarnation() < node.incarnation()) {
             // The directory may be a copy, whose original has acknowledged more. A copy of the only node is a cluster
-            // of its own.
+            // of its own, and an original that had stopped would have registered again first.
+            boolean hadStopped = command.followsOrderlyStop() && command.diskIncarnation() == previous.incarnation();
             boolean moved = !node.transportEndpoint().equals(previous.transportEndpoint())
+                    && !hadStopped
                     && metadata.getNodes().size() > 1;
             // The candidates of a disk that returns get a new incarnation, which would hide an unconfirmed start.
             boolean returned = node.oldestTrustedIncarnation() > previous.oldestTrustedIncarnation();

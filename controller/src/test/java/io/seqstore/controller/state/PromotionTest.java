@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The choice of a primary among copies that have restarted, and what an operator is told and allowed. */
 class PromotionTest {
@@ -311,6 +312,24 @@ class PromotionTest {
 
         assertThat(getShard().primaryNode()).isEqualTo(promoted ? primary : null);
         assertThat(createAdvisor().isUnprovenLastCopy(primary)).isEqualTo(!promoted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void orderlyStopExcusesAnotherAddressButNoMissingCandidate(boolean isSoleCandidate) {
+        if (isSoleCandidate) {
+            requestCandidates(List.of(primary), List.of());
+        }
+        long incarnation = cluster.getMetadata().getNode(primary).incarnation();
+        cluster.setNodeState(NodeState.ABSENT, NODES);
+        Endpoint endpoint = new Endpoint("container", 9300);
+        var descriptor = new NodeDescriptor(primary, "rack-0", "container", endpoint, endpoint, false, true);
+
+        cluster.applyCommand(
+                new Command.RegisterNode(descriptor, incarnation, -1, "disk", incarnation, 100, List.of(), true, true));
+        reportCopy(primary, 10);
+
+        assertThat(getShard().primaryNode()).isEqualTo(isSoleCandidate ? primary : null);
     }
 
     @Test

@@ -242,7 +242,7 @@ public final class ShardRuntime implements Closeable {
         if (startedIncarnation == 0) {
             return CompletableFuture.completedFuture(null);
         }
-        return controller
+        CompletableFuture<?> commit = controller
                 .executeCommand(new Command.RecordFinalPosition(
                         peers.getLocalNodeName(),
                         startedIncarnation,
@@ -256,6 +256,8 @@ public final class ShardRuntime implements Closeable {
                     }
                     return null;
                 });
+        controller.recordStop(startedIncarnation, storage.getDurablePosition());
+        return commit;
     }
 
     private Map<ShardId, Long> collectWriteCounters() {

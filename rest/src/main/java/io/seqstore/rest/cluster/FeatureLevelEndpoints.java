@@ -8,9 +8,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.controller.ControllerClient;
-import io.seqstore.controller.state.Command;
-import io.seqstore.node.catalog.lifecycle.PolicyUpgrade;
-import io.seqstore.node.catalog.transaction.MetadataAccess;
+import io.seqstore.node.catalog.lifecycle.Finalizer;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
@@ -23,16 +21,13 @@ public final class FeatureLevelEndpoints {
 
     private FeatureLevelEndpoints() {}
 
-    public static void register(Router router, ControllerClient controller, MetadataAccess metadataAccess) {
+    public static void register(Router router, ControllerClient controller, Finalizer finalizer) {
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/feature_level")
                 .handleAsync(_ -> controller.fetchLatestMetadata().thenApplyAsync(FeatureLevelEndpoints::renderLevels));
         router.addRoute(Privilege.CLUSTER_ADMIN, "PUT", "/_cluster/feature_level/{level}")
                 .handleBlocking(request -> {
                     int level = LEVEL.parseValue(request.getRequiredParameter("level"));
-                    metadataAccess.commitChanges(metadata -> PolicyUpgrade.planChanges(metadata, level));
-                    return renderLevels(request.getAuthorizer()
-                            .executeCommand(controller, new Command.FinalizeFeatureLevel(level))
-                            .join());
+                    return renderLevels(finalizer.finalizeLevel(level, request.getAuthorizer()));
                 });
     }
 

@@ -4,10 +4,12 @@ import static io.seqstore.tests.Polling.retryUntilSuccess;
 import static io.seqstore.tests.Polling.waitUntil;
 import static io.seqstore.tests.cli.CommandResult.runSeqstore;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.cli.cluster.LocalNode;
 import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.SecuredClients;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +77,50 @@ class MetadataLossIT {
             assertThat(cluster.getClient().get("/next/_doc/1").status()).isEqualTo(404);
             putDocument(cluster, "newest");
             assertAllCopiesHold(cluster, "newest");
+        }
+    }
+
+    /** The data nodes keep writing the formats of the lost level, which a new disk would refuse. */
+    @Test
+    @Tag("external")
+    void lostFinalizationIsRepeated() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(3)
+                .withDedicatedControllers()
+                .withClassPath(ReleaseBuild.getClassPath("0.4.0"))
+                .start()) {
+            String[] names = cluster.getNodes().stream().map(LocalNode::name).toArray(String[]::new);
+            cluster.killNodes(names);
+            ReleaseBuild.selectThisBuild(cluster, names);
+            cluster.startAllNodes();
+            createIndex(cluster);
+            waitUntil(
+                    "the survivor has the index",
+                    () -> cluster.getClient("controller-3")
+                            .get("/logs/_settings")
+                            .isSuccessful());
+            cluster.killNodes("controller-3");
+            JsonClient client = cluster.getClient("node-1");
+            retryUntilSuccess(
+                    "the finalization",
+                    () -> client.put("/_cluster/feature_level/4", null).requireSuccess());
+            waitUntil(
+                    "node-1 has recorded the level",
+                    () -> assertDoesNotThrow(() -> cluster.readLog("node-1"))
+                            .contains("directory is at feature level 4"));
+            putDocument(cluster, "new");
+            cluster.killNodes("controller-1", "controller-2");
+            replaceMachines(cluster, "controller-1", "controller-2");
+            cluster.startNodes("controller-1", "controller-2", "controller-3");
+            acceptLoss(cluster);
+            assertAllCopiesHold(cluster, "new");
+
+            waitUntil(
+                    "the cluster is at level 4",
+                    () -> client.get("/_cluster/feature_level").text().contains("\"feature_level\":4"));
+            cluster.killNodes("node-3");
+            replaceMachines(cluster, "node-3");
+            cluster.startNodes("node-3");
+            assertAllCopiesHold(cluster, "new");
         }
     }
 

@@ -157,6 +157,44 @@ class ReleaseUpgradeIT {
         }
     }
 
+    /** The two upgraded controllers elect a leader, which could raise the level. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2.0", "0.3.0"})
+    void majorityThatWasUpgradedBesideARunningNodeRollsBack(String version) throws Exception {
+        try (TestCluster cluster = TestCluster.builder(3).create()) {
+            String[] nodes = cluster.getDataNodeNames().toArray(String[]::new);
+            ReleaseBuild.selectVersion("0.2.0", cluster, nodes);
+            cluster.startAllNodes();
+            JsonClient client = cluster.getClient("node-1");
+            client.put("/logs/_doc/before", "{}").requireSuccess();
+            cluster.waitForGreen();
+            ReleaseBuild.selectVersion(version, cluster, nodes);
+            if (!version.equals("0.2.0")) {
+                cluster.stopNodes(nodes);
+                cluster.startAllNodes();
+                cluster.waitForGreen();
+            }
+
+            for (String node : List.of("node-2", "node-3")) {
+                cluster.stopNodes(node);
+                ReleaseBuild.selectThisBuild(cluster, node);
+                cluster.startNodes(node);
+            }
+            for (String node : List.of("node-2", "node-3")) {
+                waitUntil(
+                        node + " names the running node",
+                        () -> readLog(cluster, node).contains("nodes [node-1] still run at feature level 1"));
+            }
+
+            cluster.stopNodes("node-2", "node-3");
+            ReleaseBuild.selectVersion(version, cluster, "node-2", "node-3");
+            cluster.startNodes("node-2", "node-3");
+            cluster.waitForGreen();
+            assertThat(getFeatureLevel(client)).isOne();
+            client.get("/logs/_doc/before?preference=_only_nodes:node-3").requireSuccess();
+        }
+    }
+
     private static int getFeatureLevel(JsonClient client) {
         return client.get("/_cluster/feature_level")
                 .requireSuccess()

@@ -84,16 +84,28 @@ class KnownUpgradeBugsIT {
             rest.checkStatus("POST /limited-2/_doc {}", 201);
             rest.sendRequest("PUT /limited-1/_settings {'number_of_replicas':0}");
             rest.sendRequest("PUT /logs/_alias/unnamed {'filter':{'term':{'status':{'value':500}}}}");
-            JsonResponse creation = rest.exchangeRequest(
-                    "PUT /logs/_alias/named {'filter':{'term':{'status':{'value':500,'_name':'errors'}}}}");
+            for (String filter : List.of(
+                    "{'filter':{'term':{'status':{'value':500,'_name':'errors'}}}}",
+                    "{'filter':{'bool':{'must_not':{'has_value':{'field':'status'}}}}}")) {
+                for (String request : List.of(
+                        "PUT /logs/_alias/new " + filter,
+                        "PUT /created {'aliases':{'new':" + filter + "}}",
+                        "PUT /_template/new {'index_patterns':['new-*'],'aliases':{'new':" + filter + "}}",
+                        "PUT /_component_template/new {'template':{'aliases':{'new':" + filter + "}}}")) {
+                    rest.checkError(request, 400, "needs feature level 3");
+                }
+            }
 
             restartNode(cluster, "node-1", PREVIOUS_BUILD);
             assertThat(rest.countDocuments("unnamed")).isEqualTo(1);
-            expectFailure("upgrade-7", () -> {
-                if (creation.status() != 400) {
-                    rest.checkResponse("GET /named/_count", 200, "{'count':1}");
-                }
-            });
+
+            restartNode(cluster, "node-1", ReleaseBuild.getClassPath("0.4.0"));
+            rest.sendRequest(
+                    "PUT /_index_template/stored {'index_patterns':['stored-*'],'template':{'aliases':{'named':{'filter':{'match_all':{'_name':'all'}}}}}}");
+            restartNode(cluster, "node-1", ReleaseBuild.CURRENT_CLASS_PATH);
+            rest.checkStatus("POST /stored-1/_doc {}", 201);
+            rest.sendRequest("DELETE /_index_template/stored");
+            rest.sendRequest("PUT /logs/_alias/named");
         }
     }
 

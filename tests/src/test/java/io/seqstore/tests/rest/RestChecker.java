@@ -25,7 +25,7 @@ public record RestChecker(JsonClient client) {
         return response.getJson();
     }
 
-    void checkError(String request, int expectedStatus, String expectedText) {
+    public void checkError(String request, int expectedStatus, String expectedText) {
         assertThat(checkStatus(request, expectedStatus).getJson().path("error").toString())
                 .contains(expectedText);
     }

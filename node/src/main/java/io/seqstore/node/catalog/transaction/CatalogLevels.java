@@ -52,6 +52,9 @@ public final class CatalogLevels {
             return;
         }
         for (MetadataChange change : changes) {
+            if (change instanceof MetadataChange.PutEntry put) {
+                AliasFilterLevels.requireFeatureLevel(metadata, put);
+            }
             switch (change) {
                 case MetadataChange.CreateIndex create -> {
                     checkSettings(metadata, create.settings());

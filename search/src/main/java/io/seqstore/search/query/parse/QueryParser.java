@@ -14,7 +14,9 @@ import io.seqstore.search.query.field.TermPatterns;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.lucene.search.BooleanClause;
@@ -33,6 +35,7 @@ public final class QueryParser {
     private int clauseCount;
     private int depth;
     private final Map<String, QueryDefinition> namedQueries = new TreeMap<>();
+    private final Set<String> parsedTypes = new TreeSet<>();
 
     /** @param nowMillis the coordinator's time, which {@code now} means on every shard */
     public QueryParser(long nowMillis) {
@@ -48,6 +51,11 @@ public final class QueryParser {
         return new TreeMap<>(namedQueries);
     }
 
+    /** Returns the types of the queries that have been parsed so far, in name order. */
+    public List<String> listParsedTypes() {
+        return List.copyOf(parsedTypes);
+    }
+
     public QueryDefinition parseQuery(@Nullable JsonNode definition) {
         if (definition == null) {
             return _ -> Queries.ALL;
@@ -60,6 +68,7 @@ public final class QueryParser {
         }
         Map.Entry<String, JsonNode> entry = JsonFields.getOnlyEntry("query", definition);
         QueryDefinition query = parseByType(entry.getKey(), entry.getValue());
+        parsedTypes.add(entry.getKey());
         depth--;
         return query;
     }

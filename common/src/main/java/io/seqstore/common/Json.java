@@ -1,8 +1,11 @@
 package io.seqstore.common;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -14,7 +17,17 @@ import java.io.IOException;
 
 /** The shared JSON mapper, for everything off the ingest path. */
 public final class Json {
-    public static final ObjectMapper MAPPER = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    /** A response, entry or snapshot adds levels around a value that a client may have sent at the maximum depth. */
+    private static final int MAX_OUTPUT_DEPTH = StreamReadConstraints.DEFAULT_MAX_DEPTH + 100;
+
+    public static final ObjectMapper MAPPER = createMapper(StreamReadConstraints.defaults());
+
+    /** Reads whatever {@link #MAPPER} has written, including keys that are joined from several names. Not for a client's JSON. */
+    public static final ObjectMapper OUTPUT_MAPPER = createMapper(StreamReadConstraints.builder()
+            .maxNestingDepth(MAX_OUTPUT_DEPTH)
+            .maxNameLength(Integer.MAX_VALUE)
+            .maxStringLength(Integer.MAX_VALUE)
+            .build());
 
     /** The heap that a Jackson tree takes per byte of dense JSON. */
     public static final int TREE_BYTES_PER_JSON_BYTE = 16;
@@ -22,6 +35,16 @@ public final class Json {
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
     private Json() {}
+
+    private static ObjectMapper createMapper(StreamReadConstraints readConstraints) {
+        return new ObjectMapper(JsonFactory.builder()
+                        .streamReadConstraints(readConstraints)
+                        .streamWriteConstraints(StreamWriteConstraints.builder()
+                                .maxNestingDepth(MAX_OUTPUT_DEPTH)
+                                .build())
+                        .build())
+                .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    }
 
     /** Reads the value at the current token. Unlike Jackson's tree parser, it keeps each number's text, which determines how the field is indexed. */
     public static JsonNode readExactTree(JsonParser parser) throws IOException {

@@ -183,9 +183,19 @@ public final class Server implements AutoCloseable {
         StatisticsEndpoints statistics = new StatisticsEndpoints(node, catalog, nodeStatistics);
         statistics.register(router);
         new TaskEndpoints(node, statistics, router.getRunningTasks(), router.getBackgroundTasks()).register(router);
+        node.getController().addListener((metadata, delta) -> {
+            if (NodeSecurity.changesCredentials(delta)) {
+                router.getBackgroundTasks().releaseRevokedTasks(metadata);
+            }
+        });
         new CatEndpoints(node, catalog, health, nodeStatistics).register(router);
         MonitoringHandlers.register(
                 router, node, metadataAccess, services.statistics(), certificates, bulkWarmup::isPending);
+    }
+
+    /** See {@link Router#listRoutes}. */
+    public List<String> listRoutes() {
+        return services.router().listRoutes();
     }
 
     /** Holds back requests on indices until the node has joined, because its metadata may be older than its process. */

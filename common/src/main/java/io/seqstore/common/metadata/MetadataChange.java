@@ -52,6 +52,7 @@ public sealed interface MetadataChange {
             case 5 -> new PutEntry(reader.readString(), reader.readString(), reader.readString(), reader.readLong());
             case 6 -> new DeleteEntry(reader.readString(), reader.readString(), reader.readLong());
             case 7 -> new RequireEntry(reader.readString(), reader.readString(), reader.readLong());
+            case 8 -> new RequireMaxCopyCount(reader.readVarLong());
             default -> throw new CorruptDataException("unknown metadata change tag=" + tag);
         };
     }
@@ -138,6 +139,14 @@ public sealed interface MetadataChange {
         @Override
         public void writeFields(WireWriter writer) {
             writer.writeByte(7).writeString(kind).writeString(name).writeLong(expectedVersion);
+        }
+    }
+
+    /** A condition on the shard copies of the cluster, after the preceding changes. It needs feature level 4. */
+    record RequireMaxCopyCount(long maxCopyCount) implements MetadataChange {
+        @Override
+        public void writeFields(WireWriter writer) {
+            writer.writeByte(8).writeVarLong(maxCopyCount);
         }
     }
 }

@@ -59,10 +59,10 @@ public enum CapacityLimit {
         };
     }
 
-    /** Includes {@code addedShardCount} new shards. A node holds at most one copy of a shard. */
-    static long countAssignableCopies(ClusterMetadata metadata, long addedShardCount, int copiesPerShard) {
+    /** Includes the added shards and copies, whose counts can be negative. A node holds at most one copy of a shard. */
+    static long countAssignableCopies(ClusterMetadata metadata, long addedShardCount, long addedCopyCount) {
         return Math.min(
-                metadata.getCopyCount() + addedShardCount * copiesPerShard,
+                metadata.getCopyCount() + addedCopyCount,
                 (metadata.getShards().size() + addedShardCount) * countDataNodes(metadata));
     }
 

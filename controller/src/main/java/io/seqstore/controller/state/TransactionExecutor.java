@@ -120,6 +120,7 @@ final class TransactionExecutor {
             }
             case MetadataChange.RequireEntry require ->
                 requireEntryVersion(metadata, require.kind(), require.name(), require.expectedVersion());
+            case MetadataChange.RequireMaxCopyCount require -> ShardShare.checkCondition(metadata, require);
         }
         return new MetadataDelta(
                 metadata.getVersion(),
@@ -138,8 +139,8 @@ final class TransactionExecutor {
         requireIndexAbsent(metadata, create.name());
         IndexSettings settings = IndexSettings.parse(create.settings()).requireFeatureLevel(metadata);
         long copyLimit = CapacityLimit.SHARDS.getMaximum(metadata);
-        long copyCount =
-                CapacityLimit.countAssignableCopies(metadata, settings.getShardCount(), settings.getCopyCount());
+        long copyCount = CapacityLimit.countAssignableCopies(
+                metadata, settings.getShardCount(), (long) settings.getShardCount() * settings.getCopyCount());
         if (copyCount > copyLimit) {
             throw CapacityLimit.createError(
                     "index [" + create.name() + "] would raise the count of shard copies to " + copyCount

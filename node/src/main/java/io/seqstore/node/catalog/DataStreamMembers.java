@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** {@code _data_stream/_modify}. The name of a backing index states its data stream, unless {@link #STREAM_KEY} does. */
 public final class DataStreamMembers {
@@ -55,10 +56,15 @@ public final class DataStreamMembers {
     }
 
     static boolean isAdded(ClusterMetadata metadata, String indexName) {
+        return findStreamOfAddedIndex(metadata, indexName) != null;
+    }
+
+    /** Returns null also for a member with the name of a backing index. */
+    public static @Nullable String findStreamOfAddedIndex(ClusterMetadata metadata, String indexName) {
         IndexMetadata index = metadata.findIndex(indexName);
         String streamName = index == null ? null : index.settings().getValues().get(STREAM_KEY);
         IndexGroup group = streamName == null ? null : IndexGroup.ENTRIES.findValue(metadata, streamName);
-        return group != null && group.isDataStream() && group.findMember(indexName) != null;
+        return group != null && group.isDataStream() && group.findMember(indexName) != null ? streamName : null;
     }
 
     /** A transaction may name an index once. */

@@ -141,7 +141,7 @@ public final class DistributedSearch implements AutoCloseable {
 
     private String describeSearch(RequestTrace trace) {
         String body = request.body().toString();
-        return "shards=[" + targets.size() + "] caller=[" + request.owner() + "] trace=[" + trace.formatSpans()
+        return "shards=[" + targets.size() + "] caller=[" + request.caller() + "] trace=[" + trace.formatSpans()
                 + "] source=[" + body.substring(0, Math.min(body.length(), MAX_LOGGED_BODY_LENGTH)) + "]";
     }
 

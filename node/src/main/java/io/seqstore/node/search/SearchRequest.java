@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param scrollKeepAlive not null to open a scroll
  * @param pointInTime not null to read its views instead of recent ones
  * @param owner the user or API key to which a new scroll or point in time is charged
+ * @param caller the user or API key that the slow log names
  */
 public record SearchRequest(
         List<IndexMetadata> indices,
@@ -29,7 +30,8 @@ public record SearchRequest(
         @Nullable Boolean allowPartialResults,
         @Nullable Duration scrollKeepAlive,
         @Nullable PointInTimeUse pointInTime,
-        String owner) {
+        String owner,
+        String caller) {
     /** The owner of every request while security is off, and of those that a node of release 0.3.0 coordinates. */
     public static final String NO_OWNER = "";
 
@@ -40,7 +42,7 @@ public record SearchRequest(
             List<String> routing,
             @Nullable Boolean allowPartialResults,
             @Nullable Duration scrollKeepAlive) {
-        this(indices, body, preference, routing, allowPartialResults, scrollKeepAlive, null, NO_OWNER);
+        this(indices, body, preference, routing, allowPartialResults, scrollKeepAlive, null, NO_OWNER, "");
     }
 
     /** @param keepAlive null keeps the previous value */
@@ -80,7 +82,15 @@ public record SearchRequest(
 
     SearchRequest withIndices(List<IndexMetadata> newIndices) {
         return new SearchRequest(
-                newIndices, body, preference, routing, allowPartialResults, scrollKeepAlive, pointInTime, owner);
+                newIndices,
+                body,
+                preference,
+                routing,
+                allowPartialResults,
+                scrollKeepAlive,
+                pointInTime,
+                owner,
+                caller);
     }
 
     /** Returns whether this request reads every index of {@code other}. */

@@ -70,7 +70,7 @@ final class SnapshotFile {
         byte[] uncompressedJson = reader.readByteArray();
         Snapshot snapshot = reader.hasRemaining()
                 ? decompressJson(reader.readByteArray(), Snapshot.class)
-                : Json.MAPPER.readValue(uncompressedJson, Snapshot.class);
+                : Json.OUTPUT_MAPPER.readValue(uncompressedJson, Snapshot.class);
         if (reader.hasRemaining()) {
             snapshot = snapshot.withEarlierMappings(
                     decompressJson(reader.readByteArray(), Snapshot.EarlierMappings[].class));
@@ -86,7 +86,7 @@ final class SnapshotFile {
 
     private static <T> T decompressJson(byte[] compressed, Class<T> type) throws IOException {
         try (InputStream json = new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(compressed))) {
-            return Json.MAPPER.readValue(json, type);
+            return Json.OUTPUT_MAPPER.readValue(json, type);
         }
     }
 

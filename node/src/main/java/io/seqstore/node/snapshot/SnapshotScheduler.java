@@ -255,7 +255,7 @@ public final class SnapshotScheduler implements AutoCloseable {
         Snapshot.PolicyRun run = new Snapshot.PolicyRun(
                 name, metadataAccess.getMetadata().getVersion(), metadataAccess.sampleLatestClockMillis());
         return SnapshotService.callRepository(
-                () -> service.startSnapshot(policy.repositoryName(), snapshotName, policy.options(), run, _ -> {}));
+                () -> service.startSnapshot(policy.repositoryName(), snapshotName, policy.options(), run, _ -> true));
     }
 
     /** Retention follows a success only, so a policy that keeps failing deletes nothing. */

@@ -18,6 +18,7 @@ import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.lifecycle.ArchivePlanner;
 import io.seqstore.node.catalog.lifecycle.LifecyclePolicy;
 import io.seqstore.node.catalog.name.IndexGroup;
+import io.seqstore.node.catalog.name.IndexResources;
 import io.seqstore.node.catalog.template.Templates;
 import io.seqstore.node.catalog.transaction.EntryType;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
@@ -45,6 +46,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -214,13 +216,13 @@ public final class SnapshotService implements AutoCloseable {
         }
     }
 
-    /** @param authorizer throws for an index that the caller may not read, which a wildcard must not omit silently */
+    /** @param isReadAllowed a refused index gives status 403, because a wildcard must not omit it silently */
     public CompletableFuture<Snapshot> startSnapshot(
             String repositoryName,
             String name,
             SnapshotOptions options,
             Snapshot.@Nullable PolicyRun policyRun,
-            Consumer<String> authorizer)
+            Predicate<String> isReadAllowed)
             throws IOException {
         if (ArchiveKeys.isArchiveName(name)) {
             throw new StoreException(
@@ -231,7 +233,8 @@ public final class SnapshotService implements AutoCloseable {
         Repository repository = openRepositoryForSnapshot(repositoryName);
         ClusterMetadata metadata = metadataAccess.fetchConfirmedMetadata().join();
         List<IndexMetadata> indices = options.selectIndices(metadata);
-        indices.forEach(index -> authorizer.accept(index.name()));
+        indices.forEach(
+                index -> IndexResources.checkResolvedIndex(metadata, isReadAllowed, index.name(), index.name()));
         Set<String> requiredNames = options.listRequiredNames();
         indices.stream().filter(index -> requiredNames.contains(index.name())).forEach(RestoreBlock::requireRestored);
         Snapshot described =

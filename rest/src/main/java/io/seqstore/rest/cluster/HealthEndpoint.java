@@ -12,9 +12,9 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.CapacityLimit;
-import io.seqstore.node.catalog.name.IndexNames;
 import io.seqstore.node.catalog.name.IndexOptions;
 import io.seqstore.node.catalog.name.IndexResolver;
+import io.seqstore.node.catalog.name.IndexResources;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
@@ -82,7 +82,7 @@ public record HealthEndpoint(
             ClusterMetadata reported = metadata;
             ObjectNode descriptions = response.putObject("indices");
             for (IndexMetadata index : indices) {
-                if (request.isIndexAllowed(IndexNames.getResourceName(index.name()))) {
+                if (IndexResources.isResolvedIndexAllowed(reported, request::isIndexAllowed, index.name())) {
                     descriptions.set(
                             index.name(),
                             LargeResponses.deferNode(

@@ -19,6 +19,16 @@ public interface Authorizer extends CommitGuard {
         return "";
     }
 
+    /** As {@link #describeCaller}, but the keys that a tenant can create count as that user. */
+    default String describeQuotaOwner() {
+        return describeCaller();
+    }
+
+    /** Returns the heap that a reference to this object can retain once the credential is deleted. */
+    default long estimateHeapBytes() {
+        return 0;
+    }
+
     @Override
     default void requireValid(ClusterMetadata metadata) {}
 }

@@ -14,11 +14,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks that outlive their HTTP request, and their results. They are held only in this node's memory, of which a caller gets at
- * most as much as stays free. A caller's oldest results make room for its new tasks. Thread-safe.
+ * The tasks that outlive their HTTP request, and their results. They are held only in this node's memory, of which an
+ * {@link Authorizer#describeQuotaOwner owner} gets at most as much as stays free. Its oldest results make room for its new tasks. Thread-safe.
  */
 public final class BackgroundTasks {
     private static final long MIN_TASK_BYTES = 16 * 1024;
@@ -39,22 +40,29 @@ public final class BackgroundTasks {
         /** An error becomes a response, so this never fails. */
         public final CompletableFuture<RestResponse> result = new CompletableFuture<>();
 
-        private final String owner;
+        private final String caller;
+        private final String quotaOwner;
+        private final long metadataVersion;
         private final EntryConditions credentialVersions;
         private volatile long expirationMillis;
         private volatile long completionMillis;
-        private long chargedBytes = MIN_TASK_BYTES;
+        private long chargedBytes;
+        private boolean isRevoked;
         private boolean isRetained;
         private @Nullable Future<?> expiration;
 
-        private Entry(RunningTasks.Task task, String owner, EntryConditions credentialVersions) {
+        private Entry(RunningTasks.Task task, EntryConditions credentialVersions, long metadataVersion) {
             this.credentialVersions = credentialVersions;
+            this.metadataVersion = metadataVersion;
             this.task = task;
-            this.owner = owner;
+            Authorizer authorizer = task.request().getAuthorizer();
+            caller = authorizer.describeCaller();
+            quotaOwner = authorizer.describeQuotaOwner();
+            chargedBytes = MIN_TASK_BYTES + authorizer.estimateHeapBytes();
         }
 
-        public boolean isOwnedBy(String caller) {
-            return owner.equals(caller);
+        public boolean isOwnedBy(String currentCaller) {
+            return caller.equals(currentCaller);
         }
 
         /** Returns whether the credential and its roles are unchanged. A name can lose privileges, or pass to a new user. */
@@ -88,12 +96,9 @@ public final class BackgroundTasks {
             TaskAction action, RestRequest request, ClusterMetadata metadata, RestHandler.Blocking handler) {
         EntryConditions credentialVersions = request.getAuthorizer().createConditions(metadata);
         RestRequest detached = request.createDetachedCopy();
-        Entry entry = new Entry(
-                runningTasks.createTask(action, detached),
-                request.getAuthorizer().describeCaller(),
-                credentialVersions);
+        Entry entry = new Entry(runningTasks.createTask(action, detached), credentialVersions, metadata.getVersion());
         synchronized (this) {
-            if (!tryAcquireBytes(entry.owner, MIN_TASK_BYTES)) {
+            if (!tryAcquireBytes(entry.quotaOwner, entry.chargedBytes)) {
                 detached.getBody().release();
                 throw StoreException.ofOverload("too many background tasks are running; retry later");
             }
@@ -151,7 +156,7 @@ public final class BackgroundTasks {
     /** Cancels the task if it still runs. */
     public synchronized void removeTask(Entry entry) {
         if (entries.remove(entry.task.id(), entry)) {
-            quota.releaseShare(entry.owner, entry.chargedBytes);
+            quota.releaseShare(entry.quotaOwner, entry.chargedBytes);
             entry.isRetained = false;
             if (entry.expiration != null) {
                 entry.expiration.cancel(false);
@@ -162,9 +167,23 @@ public final class BackgroundTasks {
         }
     }
 
+    /**
+     * Lets any caller take the memory of the tasks whose credential has changed, and cancels those searches, which nobody can fetch. A
+     * deletion stops by itself.
+     */
+    public synchronized void releaseRevokedTasks(ClusterMetadata metadata) {
+        for (Entry entry : List.copyOf(entries.values())) {
+            entry.isRevoked |= metadata.getVersion() > entry.metadataVersion
+                    && !entry.wasAuthorizedBy(EntryConditions.ofVersions(metadata, entry.listCredentialKeys()));
+            if (entry.isRevoked && entry.task.action() == TaskAction.SEARCH && !entry.result.isDone()) {
+                entry.task.request().cancel();
+            }
+        }
+    }
+
     private boolean tryChargeResult(Entry entry, RestResponse response) {
         long byteCount = response.body().length;
-        if (byteCount > limitBytes / 2 || !tryAcquireBytes(entry.owner, byteCount)) {
+        if (byteCount > limitBytes / 2 || !tryAcquireBytes(entry.quotaOwner, byteCount)) {
             return false;
         }
         entry.chargedBytes += byteCount;
@@ -172,11 +191,14 @@ public final class BackgroundTasks {
     }
 
     private boolean tryAcquireBytes(String owner, long byteCount) {
-        if (quota.tryAcquireShare(owner, byteCount)) {
-            return true;
-        }
+        return quota.tryAcquireShare(owner, byteCount)
+                || evictUntilAcquired(owner, byteCount, entry -> entry.isRevoked)
+                || evictUntilAcquired(owner, byteCount, entry -> entry.quotaOwner.equals(owner));
+    }
+
+    private boolean evictUntilAcquired(String owner, long byteCount, Predicate<Entry> isEvictable) {
         for (Entry entry : List.copyOf(entries.values())) {
-            if (entry.isOwnedBy(owner) && entry.isRetained && entry.result.isDone()) {
+            if (isEvictable.test(entry) && entry.isRetained && entry.result.isDone()) {
                 removeTask(entry);
                 if (quota.tryAcquireShare(owner, byteCount)) {
                     return true;

@@ -145,7 +145,7 @@ public record RestResponse(
     }
 
     private void writeFormatted(FilterPath filter, boolean isPretty, OutputStream output) throws IOException {
-        try (JsonParser parser = Json.MAPPER.createParser(body, 0, length);
+        try (JsonParser parser = Json.OUTPUT_MAPPER.createParser(body, 0, length);
                 JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
             if (isPretty) {
                 generator.useDefaultPrettyPrinter();

@@ -29,6 +29,7 @@ public final class Router {
     private static final Set<String> COMMON_PARAMETERS = Set.of("pretty", "human", "error_trace", "filter_path");
 
     private final PathNode root = new PathNode();
+    private final List<String> routeNames = new ArrayList<>();
     private final RunningTasks runningTasks = new RunningTasks();
     private final BackgroundTasks backgroundTasks = new BackgroundTasks(runningTasks);
 
@@ -38,6 +39,11 @@ public final class Router {
 
     public RunningTasks getRunningTasks() {
         return runningTasks;
+    }
+
+    /** Returns each route as its method and path, such as {@code GET /{index}/_count}. */
+    public List<String> listRoutes() {
+        return List.copyOf(routeNames);
     }
 
     /** Begins a route for each of the comma-separated {@code methods} on each of {@code paths}. */
@@ -152,6 +158,7 @@ public final class Router {
         if (node.bindings.put(method, new Binding(route, variableNames)) != null) {
             throw new IllegalStateException("duplicate route " + method + " " + path);
         }
+        routeNames.add(method + " " + path);
     }
 
     /** Finds the route of {@code request}, validates its query parameters and binds its path variables. */

@@ -18,7 +18,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
-import io.seqstore.node.catalog.name.IndexResolver;
+import io.seqstore.node.catalog.name.IndexResources;
 import io.seqstore.node.search.DistributedSearch;
 import io.seqstore.node.search.SearchRequest;
 import io.seqstore.node.search.SearchResult;
@@ -106,9 +106,11 @@ record DeleteByQueryEndpoint(
         SearchTargets targets = new SearchTargets(catalog, request);
         SearchRequest searchRequest =
                 targets.resolveRequest(body, request.getDurationParameter("scroll", Duration.ofMinutes(5)));
+        ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
         for (IndexMetadata index : searchRequest.indices()) {
             // The counts in the response reveal what the documents contain.
-            IndexResolver.checkAuthorization(
+            IndexResources.checkResolvedIndex(
+                    metadata,
                     name -> request.getAuthorizer().isAllowed(Privilege.READ, name),
                     index.name(),
                     String.valueOf(request.getParameter("index")));
@@ -116,7 +118,6 @@ record DeleteByQueryEndpoint(
         if (waitsForCompletion) {
             return runDeletion(request, deletion, searchRequest, refreshes);
         }
-        ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
         FeatureLevels.requireLevel(metadata, Release.FEATURE_LEVEL_0_4_0, "[wait_for_completion=false]");
         BackgroundTasks.Entry entry =
                 backgroundTasks.startTask(TaskAction.DELETE_BY_QUERY, request, metadata, detached -> {

@@ -6,8 +6,8 @@ import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
-import io.seqstore.node.catalog.name.IndexNames;
 import io.seqstore.node.catalog.name.IndexOptions;
+import io.seqstore.node.catalog.name.IndexResources;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
@@ -62,11 +62,13 @@ record FieldCapabilitiesEndpoint(SearchService service, Catalog catalog) {
                 request, generator -> capabilities.writeResponse(generator, types, includesUnmapped));
     }
 
-    private static boolean mayReadAll(List<IndexMetadata> indices, RestRequest request) {
+    private boolean mayReadAll(List<IndexMetadata> indices, RestRequest request) {
         return !indices.isEmpty()
                 && indices.stream()
-                        .allMatch(index -> request.getAuthorizer()
-                                .isAllowed(Privilege.READ, IndexNames.getResourceName(index.name())));
+                        .allMatch(index -> IndexResources.isResolvedIndexAllowed(
+                                catalog.getMetadataAccess().getMetadata(),
+                                name -> request.getAuthorizer().isAllowed(Privilege.READ, name),
+                                index.name()));
     }
 
     private List<String> listEmptyFields(List<String> names, @Nullable JsonNode filter, RestRequest request)

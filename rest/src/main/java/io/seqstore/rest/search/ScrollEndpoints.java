@@ -4,6 +4,8 @@ import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.node.catalog.name.IndexResolver;
+import io.seqstore.node.catalog.name.IndexResources;
+import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.node.search.Scrolls;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.rest.http.Privilege;
@@ -17,7 +19,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@code _search/scroll}. Every use of a scroll requires the privilege to read its indices. */
-record ScrollEndpoints(SearchService service, Scrolls scrolls) {
+record ScrollEndpoints(SearchService service, Scrolls scrolls, MetadataAccess metadataAccess) {
     void register(Router router) {
         router.addRoute(Privilege.READ, "GET,POST", "/_search/scroll", "/_search/scroll/{scroll_id}")
                 .acceptBody()
@@ -70,7 +72,8 @@ record ScrollEndpoints(SearchService service, Scrolls scrolls) {
             IndexResolver.checkAuthorization(name -> request.getAuthorizer().isAllowed(Privilege.ADMIN, name), "*");
         } else {
             scrolls.listIndexNames(scrollId)
-                    .forEach(name -> IndexResolver.checkAuthorization(request::isIndexAllowed, name, "_scroll"));
+                    .forEach(name -> IndexResources.checkResolvedIndex(
+                            metadataAccess.getMetadata(), request::isIndexAllowed, name, "_scroll"));
         }
     }
 }

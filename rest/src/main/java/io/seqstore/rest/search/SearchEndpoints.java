@@ -52,7 +52,7 @@ public final class SearchEndpoints {
         new EsqlEndpoint(service, catalog).register(router);
         new TailEndpoint(service, catalog).register(router);
         new TermsEnumEndpoint(service, catalog).register(router);
-        new ScrollEndpoints(service, service.getScrolls()).register(router);
+        new ScrollEndpoints(service, service.getScrolls(), catalog.getMetadataAccess()).register(router);
         new ValidateQueryEndpoint(service, catalog).register(router);
         new FieldCapabilitiesEndpoint(service, catalog).register(router);
         new DeleteByQueryEndpoint(service, catalog, node.getWriteService(), router.getBackgroundTasks(), node.getName())

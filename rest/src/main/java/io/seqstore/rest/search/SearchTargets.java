@@ -14,6 +14,7 @@ import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.name.AliasFilters;
 import io.seqstore.node.catalog.name.IndexOptions;
 import io.seqstore.node.catalog.name.IndexResolver;
+import io.seqstore.node.catalog.name.IndexResources;
 import io.seqstore.node.search.PointInTime;
 import io.seqstore.node.search.SearchRequest;
 import io.seqstore.node.search.SearchResult;
@@ -71,6 +72,11 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
         @Override
         public boolean test(String indexName) {
             return authorizer.isAllowed(Privilege.READ, indexName);
+        }
+
+        @Override
+        public long estimateHeapBytes() {
+            return authorizer.estimateHeapBytes();
         }
     }
 
@@ -223,7 +229,8 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
                 search.allowPartialResults(),
                 null,
                 new SearchRequest.PointInTimeUse(pointInTime, keepAlive),
-                search.owner());
+                search.owner(),
+                search.caller());
     }
 
     /** As in Elasticsearch, a sort in a point in time ends with {@code _shard_doc}, unless {@code search_after} lacks its value. */
@@ -240,9 +247,10 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
 
     /** Returns the indices of {@code pointInTime} that still exist. Throws status 403 unless the user may read them. */
     List<IndexMetadata> authorizePointInTime(PointInTime pointInTime) {
-        List<IndexMetadata> indices =
-                pointInTime.resolveIndices(catalog.getMetadataAccess().getMetadata());
-        indices.forEach(index -> IndexResolver.checkAuthorization(request::isIndexAllowed, index.name(), "_pit"));
+        ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
+        List<IndexMetadata> indices = pointInTime.resolveIndices(metadata);
+        indices.forEach(
+                index -> IndexResources.checkResolvedIndex(metadata, request::isIndexAllowed, index.name(), "_pit"));
         return indices;
     }
 
@@ -280,6 +288,7 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
                 parseAllowPartialResults(),
                 scrollKeepAlive,
                 null,
+                request.getAuthorizer().describeQuotaOwner(),
                 request.getAuthorizer().describeCaller());
     }
 

@@ -8,10 +8,12 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
+import io.seqstore.node.write.WriteService;
 import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RequestFilter;
 import io.seqstore.rest.http.RestRequest;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -19,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -106,16 +109,38 @@ final class Authenticator implements RequestFilter {
                     revocations.requireCurrent(metadata, caller.listEntryKeys(metadata));
                     return caller.authorizeRoute(privilege);
                 });
-        CompletableFuture<?> lease = revocations.confirmLease();
+        CompletableFuture<?> lease = applyWriteTimeout(request, privilege, revocations.confirmLease());
         return lease.thenComposeAsync(
                         _ -> authorization.apply(getMetadata()),
                         lease.isDone() ? Runnable::run : request.getEventLoop())
                 .exceptionallyCompose(
                         failure -> StoreException.from(failure).getType().equals(Caller.ERROR_TYPE)
-                                ? metadataAccess
-                                        .fetchConfirmedMetadata()
+                                ? applyWriteTimeout(request, privilege, metadataAccess.fetchConfirmedMetadata())
                                         .thenComposeAsync(authorization, request.getEventLoop())
                                 : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The parameter {@code timeout} of a document write bounds the whole request, so a wait for other nodes counts toward it. */
+    private static <T> CompletableFuture<T> applyWriteTimeout(
+            RestRequest request, Privilege privilege, CompletableFuture<T> confirmation) {
+        if (confirmation.isDone() || privilege != Privilege.WRITE || request.getParameter("timeout") == null) {
+            return confirmation;
+        }
+        long startNanos = System.nanoTime();
+        long timeoutMillis =
+                Math.max(request.getRemainingTimeout(Duration.ZERO).toMillis(), WriteService.MIN_TIMEOUT_MILLIS);
+        // Other requests share the confirmation.
+        return confirmation
+                .copy()
+                .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
+                .whenComplete((_, _) -> request.addWaitTime(Duration.ofNanos(System.nanoTime() - startNanos)))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure.getCause() instanceof TimeoutException
+                                ? new StoreException(
+                                        503,
+                                        "master_not_discovered_exception",
+                                        "this node cannot check the credential within the [timeout] of the request, because other nodes do not answer")
+                                : failure));
     }
 
     private Caller authenticateAdmin(String password) {
@@ -157,7 +182,7 @@ final class Authenticator implements RequestFilter {
             throw createUnauthorizedError("unable to authenticate API key [" + id + "]");
         }
 
-        return Caller.ofApiKey(id, key);
+        return Caller.ofApiKey(metadata, id, key);
     }
 
     /** Clients retry a 503, whereas some discard their data after a 401. */

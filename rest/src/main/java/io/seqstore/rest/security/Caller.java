@@ -7,9 +7,11 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.EntryKey;
+import io.seqstore.node.catalog.name.IndexNames;
 import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.Privilege;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,17 +25,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param secretHash the stored hash that the credential matched, or null for a built-in caller
  * @param apiKeyId null for a user
- * @param limitingRoles if not null, these must grant a privilege too
+ * @param tenant the owner of a key that was created with only {@code manage_own_api_key}
  */
 record Caller(
         String name,
         Map<String, SecurityRole> roles,
         @Nullable String secretHash,
         @Nullable String apiKeyId,
-        @Nullable Map<String, SecurityRole> limitingRoles)
+        @Nullable Tenant tenant)
         implements Authorizer {
     static final Caller ANONYMOUS = new Caller("_anonymous", Map.of(), null, null, null);
     static final String ERROR_TYPE = "security_exception";
+
+    /** Both sets of roles must grant a privilege of the key too. */
+    record Tenant(String name, Map<String, SecurityRole> rolesAtCreation, Map<String, SecurityRole> currentRoles) {}
 
     static Caller ofUser(ClusterMetadata metadata, String name, SecurityEntries.User user) {
         Map<String, SecurityRole> roles = new LinkedHashMap<>();
@@ -44,13 +49,22 @@ record Caller(
         return new Caller(name, roles, user.passwordHash(), null, null);
     }
 
-    /** Throws a status 401 error if {@code key} has expired. */
-    static Caller ofApiKey(String id, SecurityEntries.ApiKey key) {
+    /** Throws a status 401 error if {@code key} has expired, or its tenant was deleted. */
+    static Caller ofApiKey(ClusterMetadata metadata, String id, SecurityEntries.ApiKey key) {
         if (key.expirationMillis() != null && key.expirationMillis() <= FaultPoints.getWallClockMillis()) {
             throw createUnauthorizedError(
                     "API key [" + id + "] expired at " + Instant.ofEpochMilli(key.expirationMillis()));
         }
-        return new Caller(key.name(), key.roles(), key.secretHash(), id, key.ownerRoles());
+        Tenant tenant = null;
+        if (key.ownerRoles() != null) {
+            String ownerName = requireNonNull(key.owner());
+            SecurityEntries.User owner = SecurityEntries.USERS.findValue(metadata, ownerName);
+            if (owner == null) {
+                throw createUnauthorizedError("the owner of API key [" + id + "] was deleted");
+            }
+            tenant = new Tenant(ownerName, key.ownerRoles(), ofUser(metadata, ownerName, owner).roles);
+        }
+        return new Caller(key.name(), key.roles(), key.secretHash(), id, tenant);
     }
 
     static StoreException createUnauthorizedError(String reason) {
@@ -73,12 +87,40 @@ record Caller(
 
     private boolean isGranted(Predicate<SecurityRole> grants) {
         return roles.values().stream().anyMatch(grants)
-                && (limitingRoles == null || limitingRoles.values().stream().anyMatch(grants));
+                && (tenant == null
+                        || (tenant.rolesAtCreation.values().stream().anyMatch(grants)
+                                && tenant.currentRoles.values().stream().anyMatch(grants)));
     }
 
     @Override
     public String describeCaller() {
         return apiKeyId == null ? "user [" + name + "]" : "API key [" + apiKeyId + "]";
+    }
+
+    @Override
+    public String describeQuotaOwner() {
+        return tenant == null ? describeCaller() : "user [" + tenant.name + "]";
+    }
+
+    @Override
+    public long estimateHeapBytes() {
+        return SecurityRole.estimateHeapBytes(List.of(name))
+                + (tenant == null ? Stream.of(roles) : Stream.of(roles, tenant.rolesAtCreation, tenant.currentRoles))
+                        .mapToLong(roleSet -> SecurityRole.estimateHeapBytes(roleSet.keySet())
+                                + roleSet.values().stream()
+                                        .mapToLong(SecurityRole::estimateHeapBytes)
+                                        .sum())
+                        .sum();
+    }
+
+    /** A tenant's key counts what its owner may create, or narrow keys would each get a share. */
+    @Override
+    public @Nullable Predicate<String> findTenantIndices() {
+        Caller owner = tenant == null ? this : new Caller(tenant.name, tenant.currentRoles, null, null, null);
+        Predicate<String> mayCreate = indexName -> owner.isAllowed(Privilege.CREATE_DATA_STREAM, indexName);
+        return owner.hasPrivilege(Privilege.CLUSTER_ADMIN) || mayCreate.test("*")
+                ? null
+                : indexName -> mayCreate.test(IndexNames.getResourceName(indexName));
     }
 
     @Override
@@ -90,7 +132,7 @@ record Caller(
                 ? Optional.ofNullable(SecurityEntries.USERS.findValue(metadata, name))
                         .map(user -> ofUser(metadata, name, user))
                 : Optional.ofNullable(SecurityEntries.API_KEYS.findValue(metadata, apiKeyId))
-                        .map(key -> ofApiKey(apiKeyId, key));
+                        .map(key -> ofApiKey(metadata, apiKeyId, key));
         if (!equals(
                 current.orElseThrow(() -> createUnauthorizedError("the credential of [" + name + "] was deleted")))) {
             // The request may still be allowed, and some clients discard their data after a 401 or 403.
@@ -109,15 +151,18 @@ record Caller(
 
     /** Returns the entries from which a stored credential gets its privileges, the absent roles of a user included. */
     List<EntryKey> listEntryKeys(ClusterMetadata metadata) {
+        List<EntryKey> keys = new ArrayList<>();
         if (apiKeyId != null) {
-            return List.of(SecurityEntries.API_KEYS.getKey(apiKeyId));
+            keys.add(SecurityEntries.API_KEYS.getKey(apiKeyId));
         }
-        List<String> roleNames =
-                requireNonNull(SecurityEntries.USERS.findValue(metadata, name)).roles();
-        return Stream.concat(
-                        Stream.of(SecurityEntries.USERS.getKey(name)),
-                        roleNames.stream().map(SecurityEntries.ROLES::getKey))
-                .toList();
+        if (apiKeyId == null || tenant != null) {
+            String userName = tenant == null ? name : tenant.name;
+            keys.add(SecurityEntries.USERS.getKey(userName));
+            requireNonNull(SecurityEntries.USERS.findValue(metadata, userName))
+                    .roles()
+                    .forEach(roleName -> keys.add(SecurityEntries.ROLES.getKey(roleName)));
+        }
+        return keys;
     }
 
     /** Returns this caller if it may use routes of {@code privilege}. Their handlers authorize each index. */

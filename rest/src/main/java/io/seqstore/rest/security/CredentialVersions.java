@@ -129,8 +129,8 @@ final class CredentialVersions {
                 : Stream.ofNullable(metadata.findEntry(key.kind(), key.name()));
     }
 
-    private static SecurityEntries.ApiKey getApiKey(ClusterMetadata metadata, MetadataEntry entry) {
-        return requireNonNull(SecurityEntries.API_KEYS.findValue(metadata, entry.name()));
+    private static SecurityEntries.ApiKeyHeader getApiKey(ClusterMetadata metadata, MetadataEntry entry) {
+        return requireNonNull(SecurityEntries.API_KEY_HEADERS.findValue(metadata, entry.name()));
     }
 
     /** Forgets the changes of another cluster. */
@@ -157,7 +157,7 @@ final class CredentialVersions {
     boolean isOutdated(ClusterMetadata metadata, EntryKey key) {
         MetadataEntry entry = metadata.findEntry(key.kind(), key.name());
         if (entry != null && key.kind().equals(SecurityEntries.API_KEYS.getKind())) {
-            SecurityEntries.ApiKey apiKey = getApiKey(metadata, entry);
+            SecurityEntries.ApiKeyHeader apiKey = getApiKey(metadata, entry);
             if (entry.version() < minimumVersions.getOrDefault(getApiKeyNameKey(apiKey.name()), 0L)
                     || (apiKey.owner() != null && isDeletedByOwner(metadata, apiKey.owner(), entry.version()))) {
                 return true;

@@ -6,7 +6,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
-import io.seqstore.rest.security.SecurityEntries.ApiKey;
+import io.seqstore.rest.security.SecurityEntries.ApiKeyHeader;
 import io.seqstore.search.json.JsonFields;
 import java.util.HashSet;
 import java.util.List;
@@ -79,14 +79,27 @@ record KeySelector(
         return keys;
     }
 
-    Map<String, ApiKey> selectKeys(ClusterMetadata metadata) {
+    Map<String, ApiKeyHeader> selectKeys(ClusterMetadata metadata) {
         boolean isRestricted = selectsOwnKeys || !caller.hasPrivilege(Privilege.CLUSTER_MANAGE_SECURITY);
-        Map<String, ApiKey> keys = SecurityEntries.API_KEYS.getValues(metadata);
+        Map<String, ApiKeyHeader> keys = SecurityEntries.API_KEY_HEADERS.getValues(metadata);
         keys.entrySet().removeIf(entry -> !matchesKey(entry.getKey(), entry.getValue(), isRestricted));
         return keys;
     }
 
-    private boolean matchesKey(String id, ApiKey key, boolean isRestricted) {
+    /** Returns the ids of the keys that the selector would match if their owner, which is not recorded, were the selected one. */
+    List<String> listKeysOfUnknownOwner(ClusterMetadata metadata) {
+        if ((username == null && !(selectsOwnKeys && caller.apiKeyId() == null))
+                || !caller.hasPrivilege(Privilege.CLUSTER_MANAGE_SECURITY)) {
+            return List.of();
+        }
+        return new KeySelector(caller, ids, name, null, /* selectsOwnKeys= */ false)
+                .selectKeys(metadata).entrySet().stream()
+                        .filter(entry -> entry.getValue().owner() == null)
+                        .map(Map.Entry::getKey)
+                        .toList();
+    }
+
+    private boolean matchesKey(String id, ApiKeyHeader key, boolean isRestricted) {
         boolean isOwned = caller.apiKeyId() == null ? caller.name().equals(key.owner()) : id.equals(caller.apiKeyId());
         return (isOwned || !isRestricted)
                 && (ids.isEmpty() || ids.contains(id))

@@ -1,6 +1,8 @@
 package io.seqstore.rest.security;
 
 import io.netty.handler.ssl.SslContext;
+import io.seqstore.common.metadata.MetadataDelta;
+import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The security configuration of a node, validated before anything listens. */
@@ -53,6 +56,12 @@ public final class NodeSecurity {
                         ? List.of("*")
                         : List.of("localhost", host, NodeSettings.getPublishHost(settings)));
         browserGuard = new BrowserGuard(hostPatterns);
+    }
+
+    /** Returns whether {@code delta} writes or deletes a user, role or API key. */
+    public static boolean changesCredentials(MetadataDelta delta) {
+        return Stream.concat(delta.changedEntries().stream().map(MetadataEntry::key), delta.deletedEntries().stream())
+                .anyMatch(key -> SecurityEntries.KINDS.contains(key.kind()));
     }
 
     public boolean isEnabled() {

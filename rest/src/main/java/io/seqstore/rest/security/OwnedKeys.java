@@ -20,7 +20,7 @@ record OwnedKeys(String owner, long metadataVersion, Set<Long> keyVersions) {
         return new OwnedKeys(
                 owner,
                 metadata.getVersion(),
-                SecurityEntries.API_KEYS.getValues(metadata).entrySet().stream()
+                SecurityEntries.API_KEY_HEADERS.getValues(metadata).entrySet().stream()
                         .filter(entry -> owner.equals(entry.getValue().owner()))
                         .map(entry -> SecurityEntries.API_KEYS.getVersion(metadata, entry.getKey()))
                         .collect(Collectors.toUnmodifiableSet()));

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.node.catalog.name.IndexResources;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
@@ -18,7 +20,7 @@ import java.util.function.Predicate;
 final class PrivilegeCheck {
     private PrivilegeCheck() {}
 
-    static RestResponse checkPrivileges(Caller caller, RestRequest request) {
+    static RestResponse checkPrivileges(Caller caller, RestRequest request, ClusterMetadata metadata) {
         if (!request.getParameter("name", caller.name()).equals(caller.name())) {
             throw Caller.createForbiddenError("[" + caller.name() + "] may check only its own privileges");
         }
@@ -44,11 +46,12 @@ final class PrivilegeCheck {
                         names.stream()
                                 .mapToLong(name -> 128 + 4L * name.length())
                                 .sum());
+                List<String> resources = IndexResources.listResources(metadata, pattern);
                 hasAll &= addResults(
                         indices.withObjectProperty(pattern),
                         names,
                         PrivilegeNames.INDEX,
-                        privilege -> caller.isAllowed(privilege, pattern));
+                        privilege -> resources.stream().allMatch(resource -> caller.isAllowed(privilege, resource)));
             }
         }
         response.put("has_all_requested", hasAll).putObject("application");

@@ -1,9 +1,11 @@
 package io.seqstore.rest.security;
 
 import static io.seqstore.rest.security.SecurityEntries.API_KEYS;
+import static io.seqstore.rest.security.SecurityEntries.API_KEY_HEADERS;
 import static io.seqstore.rest.security.SecurityEntries.ROLES;
 import static io.seqstore.rest.security.SecurityEntries.USERS;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +18,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.node.catalog.template.IndexDefinition;
 import io.seqstore.node.catalog.transaction.EntryType;
@@ -27,10 +30,13 @@ import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.security.SecurityEntries.ApiKey;
+import io.seqstore.rest.security.SecurityEntries.ApiKeyHeader;
 import io.seqstore.rest.security.SecurityEntries.User;
 import io.seqstore.search.json.JsonFields;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +63,9 @@ public final class SecurityEndpoints {
     private final MetadataAccess metadataAccess;
     private final Revocations revocations;
 
+    /** @param keys of the entry, and of the API keys that were deleted with it */
+    private record Update(boolean existed, Set<EntryKey> keys) {}
+
     public SecurityEndpoints(MetadataAccess metadataAccess, Revocations revocations) {
         this.revocations = revocations;
         this.metadataAccess = metadataAccess;
@@ -71,7 +80,8 @@ public final class SecurityEndpoints {
                         "/_security/user/_has_privileges",
                         USER_PATH + "/_has_privileges")
                 .acceptBody()
-                .handleBlocking(request -> PrivilegeCheck.checkPrivileges(getCaller(request), request));
+                .handleBlocking(request ->
+                        PrivilegeCheck.checkPrivileges(getCaller(request), request, metadataAccess.getMetadata()));
         addRoute(router, "PUT,POST", this::putUser, USER_PATH);
         addRoute(
                 router,
@@ -135,7 +145,7 @@ public final class SecurityEndpoints {
                     "[password] must have " + MIN_PASSWORD_LENGTH + " to " + MAX_PASSWORD_LENGTH + " characters");
         }
         Optional<String> newHash = Optional.ofNullable(password).map(Secrets::hashPassword);
-        boolean existed = updateEntry(USERS, name, (metadata, existing) -> {
+        Update update = updateEntry(USERS, name, (metadata, existing) -> {
             long version = USERS.getVersion(metadata, name);
             return Optional.of(new User(
                     newHash.or(() -> existing.map(User::passwordHash))
@@ -154,22 +164,19 @@ public final class SecurityEndpoints {
                                     .orElse(null)));
         });
         return respondToChange(
-                List.of(USERS.getKey(name)),
-                existed,
-                200,
-                Json.MAPPER.createObjectNode().put("created", !existed));
+                update.keys, update.existed, 200, Json.MAPPER.createObjectNode().put("created", !update.existed));
     }
 
     private RestResponse putRole(RestRequest request) {
         SecurityRole role = SecurityRole.parseRole(request.parseJsonBody());
         String name = parseName(request, SecurityRole.SUPERUSER_NAME);
-        boolean existed = updateEntry(ROLES, name, (metadata, _) -> {
+        Update update = updateEntry(ROLES, name, (metadata, _) -> {
             role.requireFeatureLevel(metadata);
             return Optional.of(role);
         });
         ObjectNode response = Json.MAPPER.createObjectNode();
-        response.putObject("role").put("created", !existed);
-        return respondToChange(List.of(ROLES.getKey(name)), existed, 200, response);
+        response.putObject("role").put("created", !update.existed);
+        return respondToChange(update.keys, update.existed, 200, response);
     }
 
     private RestResponse createApiKey(RestRequest request) {
@@ -199,13 +206,17 @@ public final class SecurityEndpoints {
         String id = UUID.randomUUID().toString();
         String secret = Secrets.generateSecret();
         ClusterMetadata metadata = metadataAccess.fetchConfirmedMetadata().join();
-        JsonNode keyMetadata = SecurityEntries.parseMetadata(fields);
+        OpaqueJson keyMetadata = SecurityEntries.parseMetadata(fields);
         roles.values().forEach(role -> role.requireFeatureLevel(metadata));
         if (keyMetadata != null) {
             FeatureLevels.requireLevel(metadata, Release.FEATURE_LEVEL_0_4_0, "[metadata] of an API key");
         }
-        boolean recordsOwner =
-                caller.apiKeyId() == null && FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_4_0);
+        // Release 0.3.0 skips the owner, which limits nothing by itself.
+        String owner = caller.apiKeyId() == null
+                ? caller.name()
+                : Optional.ofNullable(API_KEY_HEADERS.findValue(metadata, caller.apiKeyId()))
+                        .map(ApiKeyHeader::owner)
+                        .orElse(null);
         ApiKey key = new ApiKey(
                 fields.requireString("name"),
                 Secrets.hashSecret(secret),
@@ -213,7 +224,7 @@ public final class SecurityEndpoints {
                 expiration == null ? null : parseExpiration(expiration, nowMillis),
                 roles.isEmpty() ? caller.roles() : roles,
                 keyMetadata,
-                recordsOwner ? caller.name() : null,
+                owner,
                 isLimited ? caller.roles() : null);
         updateEntry(API_KEYS, id, (current, _) -> {
             if (isLimited) {
@@ -232,7 +243,7 @@ public final class SecurityEndpoints {
 
     /** One tenant must not use up the cluster's limit of keys. */
     private static void requireKeyQuota(ClusterMetadata metadata, String owner) {
-        if (API_KEYS.getValues(metadata).values().stream()
+        if (API_KEY_HEADERS.getValues(metadata).values().stream()
                         .filter(key -> owner.equals(key.owner()))
                         .count()
                 >= MAX_OWNED_KEY_COUNT) {
@@ -252,17 +263,24 @@ public final class SecurityEndpoints {
     private RestResponse listApiKeys(RestRequest request) {
         ObjectNode response = Json.MAPPER.createObjectNode();
         ArrayNode keys = response.putArray("api_keys");
-        KeySelector.parseParameters(getCaller(request), request)
-                .selectKeys(Listings.fetchMetadata(metadataAccess, request))
-                .forEach((id, key) -> keys.add(LargeResponses.deferNode(() -> renderApiKey(id, key)
-                        .put("creation", key.creationMillis())
-                        .put("invalidated", false)
-                        .put("type", "rest")
-                        .put("username", requireNonNullElse(key.owner(), ""))
-                        .put("realm", "")
-                        .putPOJO("metadata", requireNonNullElse(key.metadata(), Map.of()))
-                        .putPOJO("role_descriptors", key.roles()))));
+        KeySelector selector = KeySelector.parseParameters(getCaller(request), request);
+        ClusterMetadata metadata = Listings.fetchMetadata(metadataAccess, request);
+        selector.selectKeys(metadata)
+                .keySet()
+                .forEach(id -> keys.add(LargeResponses.deferNode(
+                        () -> renderListedApiKey(id, requireNonNull(API_KEYS.findValue(metadata, id))))));
         return LargeResponses.ofJson(request, 200, response);
+    }
+
+    private static ObjectNode renderListedApiKey(String id, ApiKey key) {
+        return renderApiKey(id, key)
+                .put("creation", key.creationMillis())
+                .put("invalidated", false)
+                .put("type", "rest")
+                .put("username", requireNonNullElse(key.owner(), ""))
+                .put("realm", "")
+                .putPOJO("metadata", requireNonNullElse(key.metadata(), Map.of()))
+                .putPOJO("role_descriptors", key.roles());
     }
 
     private RestResponse invalidateApiKeys(RestRequest request) {
@@ -270,14 +288,21 @@ public final class SecurityEndpoints {
         ObjectNode response = Json.MAPPER.createObjectNode().put("error_count", 0);
         response.putArray("previously_invalidated_api_keys");
         Set<EntryKey> revokedKeys = selector.listAnnouncedKeys();
-        metadataAccess.commitChanges(metadata -> {
-            Map<String, ApiKey> keys = selector.selectKeys(metadata);
+        ClusterMetadata committed = metadataAccess.commitChanges(metadata -> {
+            Map<String, ApiKeyHeader> keys = selector.selectKeys(metadata);
             keys.keySet().forEach(id -> revokedKeys.add(API_KEYS.getKey(id)));
             keys.keySet().forEach(response.putArray("invalidated_api_keys")::add);
             return keys.keySet().stream()
                     .map(id -> API_KEYS.createChange(metadata, id, null))
                     .toList();
         });
+        List<String> unownedIds = selector.listKeysOfUnknownOwner(committed);
+        if (!unownedIds.isEmpty()) {
+            response.putArray("warnings")
+                    .add(unownedIds.size()
+                            + " API keys stay valid because an earlier release did not record their owner; delete those of this user by id: "
+                            + unownedIds.subList(0, Math.min(unownedIds.size(), MAX_OWNED_KEY_COUNT)));
+        }
         return respondToChange(revokedKeys, /* isRevocation= */ true, 200, response);
     }
 
@@ -294,12 +319,12 @@ public final class SecurityEndpoints {
     }
 
     private <T> RestResponse deleteEntry(EntryType<T> type, String name) {
-        boolean existed = updateEntry(type, name, (_, _) -> Optional.empty());
+        Update update = updateEntry(type, name, (_, _) -> Optional.empty());
         return respondToChange(
-                List.of(type.getKey(name)),
+                update.keys,
                 /* isRevocation= */ true,
-                existed ? 200 : 404,
-                Json.MAPPER.createObjectNode().put("found", existed));
+                update.existed ? 200 : 404,
+                Json.MAPPER.createObjectNode().put("found", update.existed));
     }
 
     /** The local metadata has the change, because this node has committed it. */
@@ -311,19 +336,30 @@ public final class SecurityEndpoints {
         return RestResponse.ofJson(status, response);
     }
 
-    /** Returns whether the entry existed. */
-    private <T> boolean updateEntry(
+    private <T> Update updateEntry(
             EntryType<T> type, String name, BiFunction<ClusterMetadata, Optional<T>, Optional<T>> update) {
         AtomicBoolean existed = new AtomicBoolean();
+        Set<EntryKey> keys = new HashSet<>(Set.of(type.getKey(name)));
         metadataAccess.commitChanges(metadata -> {
             Optional<T> existing = Optional.ofNullable(type.findValue(metadata, name));
             Optional<T> updated = update.apply(metadata, existing);
             existed.set(existing.isPresent());
-            return updated.equals(existing)
-                    ? List.of()
-                    : List.of(type.createChange(metadata, name, updated.orElse(null)));
+            List<MetadataChange> changes = new ArrayList<>();
+            if (!updated.equals(existing)) {
+                changes.add(type.createChange(metadata, name, updated.orElse(null)));
+            }
+            // Release 0.4.0 leaves the keys of a deleted user, which a new one of that name must not revive.
+            if (type.equals(USERS) && (existing.isEmpty() || updated.isEmpty())) {
+                API_KEY_HEADERS.getValues(metadata).forEach((id, key) -> {
+                    if (key.dependsOnUser(name)) {
+                        keys.add(API_KEYS.getKey(id));
+                        changes.add(API_KEYS.createChange(metadata, id, null));
+                    }
+                });
+            }
+            return changes;
         });
-        return existed.get();
+        return new Update(existed.get(), keys);
     }
 
     private static ObjectNode renderCaller(Caller caller) {

@@ -11,15 +11,24 @@ import io.seqstore.node.catalog.transaction.EntryType;
 import io.seqstore.search.json.JsonFields;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The users, roles and API keys in the cluster metadata. */
 final class SecurityEntries {
     static final EntryType<User> USERS = new EntryType<>("security_user", User.class);
     static final EntryType<SecurityRole> ROLES = new EntryType<>("security_role", SecurityRole.class);
-    static final EntryType<ApiKey> API_KEYS = new EntryType<>("security_api_key", ApiKey.class);
+    static final EntryType<ApiKey> API_KEYS =
+            new EntryType<>("security_api_key", ApiKey.class, /* hasSoftValues= */ true);
+
+    /** For whatever visits all keys, whose roles need not fit the heap together. */
+    static final EntryType<ApiKeyHeader> API_KEY_HEADERS = new EntryType<>(API_KEYS.getKind(), ApiKeyHeader.class);
+
+    static final Set<String> KINDS = Set.of(USERS.getKind(), ROLES.getKind(), API_KEYS.getKind());
 
     private static final int MAX_METADATA_LENGTH = 16 * 1024;
+    /** Far below what the JSON parser of a client accepts in a listing. */
+    private static final int MAX_METADATA_DEPTH = 100;
 
     /** A part that an update has kept has the entry version that set it, so that the update cannot hide a lost change of it. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -38,7 +47,7 @@ final class SecurityEntries {
     }
 
     /**
-     * @param owner the user who created the key; null for a key of another key, or from before feature level 3
+     * @param owner the user who created the key or its parent key. Releases before 0.5.0 did not always record it.
      * @param ownerRoles the owner's roles at the creation, which limit {@code roles}; null if the owner could grant anything
      */
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -48,19 +57,38 @@ final class SecurityEntries {
             long creationMillis,
             @Nullable Long expirationMillis,
             Map<String, SecurityRole> roles,
-            @Nullable JsonNode metadata,
+            @Nullable OpaqueJson metadata,
             @Nullable String owner,
             @Nullable Map<String, SecurityRole> ownerRoles) {}
+
+    /** A part of {@link ApiKey}. */
+    record ApiKeyHeader(
+            String name, @Nullable String owner, @Nullable SkippedObject ownerRoles) {
+        record SkippedObject() {}
+
+        /** Returns whether the key has its privileges from the user {@code userName}, and ends with it. */
+        boolean dependsOnUser(String userName) {
+            return ownerRoles != null && userName.equals(owner);
+        }
+    }
 
     private SecurityEntries() {}
 
     /** Returns the object under {@code metadata}, or null if it is absent or empty. */
-    static @Nullable JsonNode parseMetadata(JsonFields fields) {
+    static @Nullable OpaqueJson parseMetadata(JsonFields fields) {
         JsonNode metadata = IndexDefinition.getObject(fields, "metadata");
         if (metadata.toString().length() > MAX_METADATA_LENGTH) {
             throw StoreException.ofIllegalArgument("[metadata] exceeds " + MAX_METADATA_LENGTH + " characters");
         }
-        return metadata.isEmpty() ? null : metadata;
+        if (exceedsDepth(metadata, MAX_METADATA_DEPTH)) {
+            throw StoreException.ofIllegalArgument("[metadata] exceeds " + MAX_METADATA_DEPTH + " levels of nesting");
+        }
+        return metadata.isEmpty() ? null : OpaqueJson.ofTree(metadata);
+    }
+
+    private static boolean exceedsDepth(JsonNode value, int maxDepth) {
+        return value.isContainerNode()
+                && (maxDepth == 0 || value.valueStream().anyMatch(child -> exceedsDepth(child, maxDepth - 1)));
     }
 
     static @Nullable SecurityRole findRole(ClusterMetadata metadata, String name) {

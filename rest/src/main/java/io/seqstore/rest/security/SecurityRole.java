@@ -10,6 +10,7 @@ import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.search.json.JsonFields;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 record SecurityRole(
         List<String> cluster,
         List<IndexGrant> indices,
-        @Nullable JsonNode metadata,
+        @Nullable OpaqueJson metadata,
         @Nullable String description) {
     static final String SUPERUSER_NAME = "superuser";
     static final SecurityRole SUPERUSER = new SecurityRole(
@@ -93,6 +94,20 @@ record SecurityRole(
             FeatureLevels.requireLevel(
                     clusterMetadata, Release.FEATURE_LEVEL_0_4_0, "[metadata] or [description] of a role");
         }
+    }
+
+    /** Errs on the high side. */
+    long estimateHeapBytes() {
+        return estimateHeapBytes(cluster)
+                + indices.stream()
+                        .mapToLong(grant -> estimateHeapBytes(grant.names) + estimateHeapBytes(grant.privileges))
+                        .sum()
+                + estimateHeapBytes(
+                        List.of(metadata == null ? "" : metadata.text(), description == null ? "" : description));
+    }
+
+    static long estimateHeapBytes(Collection<String> texts) {
+        return 64 + texts.stream().mapToLong(text -> 56 + 2L * text.length()).sum();
     }
 
     /** Returns whether the role has {@code privilege} on the cluster or on some index. */

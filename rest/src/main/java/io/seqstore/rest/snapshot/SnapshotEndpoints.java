@@ -119,7 +119,7 @@ public final class SnapshotEndpoints {
                 IndexNames.resolveDateMath(request.getRequiredParameter("snapshot")),
                 SnapshotOptions.parse(request.parseJsonBody()),
                 null,
-                indexName -> authorizeIndex(request, Privilege.READ, indexName));
+                name -> request.getAuthorizer().isAllowed(Privilege.READ, name));
         return RestResponse.ofJson(renderStart(request, () -> renderSnapshot(completion.join())));
     }
 

@@ -4,7 +4,6 @@ import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
 import io.seqstore.tests.harness.TestCluster;
@@ -17,7 +16,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -38,29 +36,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Open bugs that exhaust a node's heap or threads. Each test has its own cluster, and exceeds the resource by a wide margin. */
 class KnownResourceBugsIT {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(6);
-
-    @Test
-    void releasesTheHeapOfDeletedApiKeys(@TempDir Path directory) throws Exception {
-        String metadata =
-                "{'value':[" + String.join(",", Collections.nCopies(158, "[".repeat(50) + "]".repeat(50))) + "]}";
-        String role = "{'indices':[{'names':['logs-*'],'privileges':['read']}],'metadata':" + metadata + "}";
-        String creation =
-                "POST /_security/api_key {'name':'key','metadata':%s,'role_descriptors':{'a':%2$s,'b':%2$s,'c':%2$s}}"
-                        .formatted(metadata, role);
-        try (SecuredNode node = SecuredNode.start(TestCluster.builder(1).withHeap("256m"), directory)) {
-            RestChecker tenant = node.createTenant("tenant", "logs-*", "'read'");
-            checkSurvival("access-4", node.cluster(), "node-1", () -> {
-                for (int count = 0; count < 400; count++) {
-                    JsonNode key = tenant.exchangeRequest(creation).getJson();
-                    if (key.has("id")) {
-                        node.connectApiKey(key).exchangeRequest("GET /logs-*/_count");
-                        tenant.exchangeRequest("DELETE /_security/api_key {'ids':['"
-                                + key.get("id").asText() + "']}");
-                    }
-                }
-            });
-        }
-    }
 
     /** Each scroll retains one bit per document, which is 15 MB in total. */
     @Test

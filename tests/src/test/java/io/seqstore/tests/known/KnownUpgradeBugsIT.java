@@ -148,25 +148,6 @@ class KnownUpgradeBugsIT {
         }
     }
 
-    @Test
-    void deletesByUsernameAKeyFromBeforeTheFinalization(@TempDir Path directory) throws Exception {
-        try (SecuredNode node = SecuredNode.start(TestCluster.builder(1).withClassPath(PREVIOUS_BUILD), directory)) {
-            RestChecker operator = node.createUser("operator", "{'cluster':['all']}");
-            node.cluster().stopNodes("node-1");
-            ReleaseBuild.selectThisBuild(node.cluster(), "node-1");
-            node.startProcess();
-            String creation =
-                    "POST /_security/api_key {'name':'laptop','role_descriptors':{'monitor':{'cluster':['monitor']}}}";
-            RestChecker earlierKey = node.connectApiKey(operator.sendRequest(creation));
-            Polling.retryUntilSuccess(
-                    "the finalization", () -> node.admin().sendRequest("PUT /_cluster/feature_level/3"));
-            RestChecker laterKey = node.connectApiKey(operator.sendRequest(creation));
-            node.admin().sendRequest("DELETE /_security/api_key {'username':'operator'}");
-            laterKey.checkStatus("GET /_cluster/health", 401);
-            expectFailure("suspects-17", () -> earlierKey.checkStatus("GET /_cluster/health", 401));
-        }
-    }
-
     private static void restartNode(TestCluster cluster, String nodeName, String classPath) throws Exception {
         cluster.stopNodes(nodeName);
         cluster.setClassPath(nodeName, classPath);

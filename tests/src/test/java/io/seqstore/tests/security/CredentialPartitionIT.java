@@ -71,6 +71,10 @@ class CredentialPartitionIT {
             admin.delete("/_security/user/unchanged").requireSuccess();
             assertThat(fetchStatus.apply("unchanged")).isEqualTo(503);
             assertThat(clients.connectAdmin("node-2").get("/").status()).isEqualTo(200);
+            JsonResponse write =
+                    clients.connectUser("node-2", "unchanged:password").post("/logs/_doc?timeout=1s", "{}");
+            assertThat(write.status()).isEqualTo(503);
+            assertThat(write.text()).contains("cannot check the credential within the [timeout]");
 
             // Together, node-2 and node-3 could renew their leases.
             network.blockOneWay("node-1", "node-3");
@@ -109,6 +113,32 @@ class CredentialPartitionIT {
             clients.connectAdmin("node-3")
                     .send("DELETE", "/_security/api_key", selector)
                     .requireSuccess();
+
+            assertThat(key.get("/").status()).isEqualTo(503);
+        }
+    }
+
+    @Test
+    void revokesTheKeysOfAChangedTenant(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = createCluster(2, directory);
+                ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {
+            SecuredClients clients = startWithUser(cluster, directory, "tenant");
+            JsonClient admin = clients.connectAdmin("node-1");
+            admin.put("/_security/role/tenant", Map.of("cluster", List.of("manage_own_api_key", "read_pipeline")))
+                    .requireSuccess();
+            admin.put("/_security/user/tenant", Map.of("roles", List.of("tenant")))
+                    .requireSuccess();
+            String encoded = clients.connectUser("node-1", "tenant:password")
+                    .post("/_security/api_key", Map.of("name", "key"))
+                    .requireSuccess()
+                    .required("encoded")
+                    .asText();
+            JsonClient key = clients.connectAnonymously("node-2").withHeader("Authorization", "ApiKey " + encoded);
+            key.get("/").requireSuccess();
+            List.of("controller-1", "controller-2", "controller-3")
+                    .forEach(name -> network.blockOneWay(name, "node-2"));
+
+            admin.put("/_security/role/tenant", "{}").requireSuccess();
 
             assertThat(key.get("/").status()).isEqualTo(503);
         }

@@ -29,7 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Predicate<String> isAllowed) {
     /** An {@code isAllowed} whose answers never change, and are the same for equal instances, so that resolutions can be cached. */
-    public interface Permission extends Predicate<String> {}
+    public interface Permission extends Predicate<String> {
+        /** Returns the heap that a cached resolution retains through this object. */
+        default long estimateHeapBytes() {
+            return 0;
+        }
+    }
 
     /** Returns the indices in name order. A null or empty expression selects all. */
     public List<IndexMetadata> resolveIndices(@Nullable String expression) {
@@ -147,8 +152,7 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
     /** The error names only {@code requestedName}, because the caller must not learn the index behind an alias or an id. */
     public static void checkAuthorization(Predicate<String> isAllowed, String indexName, String requestedName) {
         if (!isAllowed.test(IndexNames.getResourceName(indexName))) {
-            throw new StoreException(
-                    403, "security_exception", "action is unauthorized on index [" + requestedName + "]");
+            throw IndexResources.createForbiddenError(requestedName);
         }
     }
 
@@ -176,7 +180,9 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
                 matches.forEach(
                         match -> include.accept(match, skipsHidden && !IndexGroup.isDataStream(metadata, match)));
             } else {
-                listAuthorizedNames(name).forEach(indexName -> checkAuthorization(isAllowed, indexName, name));
+                if (!isNameAllowed(name)) {
+                    throw IndexResources.createForbiddenError(name);
+                }
                 if (IndexNames.isInUse(metadata, name)) {
                     include.accept(name, false);
                 } else if (!options.ignoreUnavailable()) {
@@ -195,15 +201,12 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
                     IndexMetadata index = includeHidden ? null : metadata.findIndex(name);
                     return index == null || !index.settings().get(IndexSettings.HIDDEN);
                 })
-                .filter(name -> listAuthorizedNames(name).stream()
-                        .map(IndexNames::getResourceName)
-                        .allMatch(isAllowed))
+                .filter(this::isNameAllowed)
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** A data stream grants its indices, also an added one with another name. An alias grants nothing. */
-    private List<String> listAuthorizedNames(String name) {
-        return IndexGroup.isDataStream(metadata, name) ? List.of(name) : listIndexNames(name);
+    private boolean isNameAllowed(String name) {
+        return IndexResources.listResources(metadata, name).stream().allMatch(isAllowed);
     }
 
     private List<IndexGroup.Member> listMembers(String name) {

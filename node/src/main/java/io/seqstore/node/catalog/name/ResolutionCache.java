@@ -40,7 +40,10 @@ public final class ResolutionCache {
 
     private final Cache<Key, Value> values = Caffeine.newBuilder()
             .maximumWeight(MAX_WEIGHT)
-            .weigher((Key key, Value value) -> ENTRY_WEIGHT + key.expression.length() + value.indices.size())
+            .weigher((Key key, Value value) -> ENTRY_WEIGHT
+                    + key.expression.length()
+                    + value.indices.size()
+                    + Math.clamp(key.permission.estimateHeapBytes() / Integer.BYTES, 0, MAX_WEIGHT))
             .executor(Runnable::run)
             .build();
 

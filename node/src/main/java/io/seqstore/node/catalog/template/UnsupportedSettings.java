@@ -23,6 +23,9 @@ import java.util.stream.Stream;
  * new input is checked, because release 0.1.0 stored them.
  */
 public final class UnsupportedSettings {
+    /** A name is a JSON key in responses and snapshots, and Jackson's default limit for those is 50,000 bytes. */
+    private static final int MAX_KEY_BYTES = 32_000;
+
     private static final Pattern ALLOCATION_FILTER =
             Pattern.compile("index\\.routing\\.allocation\\.(require|include|exclude)\\.(?!_tier_preference$).+");
     private static final Map<String, String> SUPPORTED_VALUES = Map.of(
@@ -56,6 +59,10 @@ public final class UnsupportedSettings {
                 setting -> setting.parseValue(settings.getOrDefault(setting.key(), setting.defaultValue())));
         OriginationDate.validateSettings(settings);
         settings.forEach((key, value) -> {
+            if (key.getBytes(UTF_8).length > MAX_KEY_BYTES) {
+                throw StoreException.ofIllegalArgument(
+                        "the name of setting [" + key.substring(0, 100) + "...] exceeds " + MAX_KEY_BYTES + " bytes");
+            }
             if (UNKNOWN_LIFECYCLE_KEY.matcher(key).matches()) {
                 throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");
             }

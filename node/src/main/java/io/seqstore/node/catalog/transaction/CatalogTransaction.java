@@ -7,6 +7,7 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.controller.ControllerClient;
+import io.seqstore.controller.state.ShardShare;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.name.IndexGroup;
 import io.seqstore.replication.primary.AliasFence;
@@ -18,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,6 +155,11 @@ public final class CatalogTransaction {
         // The locks come first, so that an outdated plan fails with a conflict, and not with an error of its changes.
         List<MetadataChange> changes = new ArrayList<>(createLockChanges(metadata, groupName, planned));
         changes.addAll(planned);
+        Predicate<String> isTenantIndex =
+                CommitGuard.CURRENT.isBound() ? CommitGuard.CURRENT.get().findTenantIndices() : null;
+        if (isTenantIndex != null) {
+            changes.addAll(ShardShare.planConditions(metadata, planned, isTenantIndex));
+        }
         try {
             return controller.executeTransaction(changes).join();
         } catch (CompletionException failure) {

@@ -4,7 +4,10 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.controller.state.Command;
+import io.seqstore.controller.state.ShardShare;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The credential on whose behalf metadata is changed. */
 public interface CommitGuard {
@@ -18,6 +21,11 @@ public interface CommitGuard {
     default EntryConditions createConditions(ClusterMetadata metadata) {
         requireValid(metadata);
         return EntryConditions.NONE;
+    }
+
+    /** Returns a test for the names of the indices in the caller's {@link ShardShare}, or null if it may use the whole limit. */
+    default @Nullable Predicate<String> findTenantIndices() {
+        return null;
     }
 
     /** Commits {@code command} at most once, unless the credential has changed since the request was authorized. */

@@ -24,12 +24,18 @@ public final class EntryType<T> {
     private final LoadingCache<MetadataEntry, T> parsedValues;
 
     public EntryType(String kind, Class<T> valueClass) {
+        this(kind, valueClass, valueClass == JsonNode.class);
+    }
+
+    /**
+     * @param hasSoftValues true if a value can take many times the heap of its text, which is all that the limit on the metadata
+     *     counts. It is then parsed again after a shortage of heap.
+     */
+    public EntryType(String kind, Class<T> valueClass, boolean hasSoftValues) {
         this.kind = kind;
-        reader = Json.MAPPER.readerFor(valueClass).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+        reader = Json.OUTPUT_MAPPER.readerFor(valueClass).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
         Caffeine<Object, Object> cache = Caffeine.newBuilder().weakKeys();
-        // A JSON tree takes many times the heap of its text, which is all that the limit on the metadata counts.
-        parsedValues =
-                (valueClass == JsonNode.class ? cache.softValues() : cache).build(entry -> parseValue(entry.json()));
+        parsedValues = (hasSoftValues ? cache.softValues() : cache).build(entry -> parseValue(entry.json()));
     }
 
     public T parseValue(String json) {

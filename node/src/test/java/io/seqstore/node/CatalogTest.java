@@ -16,8 +16,10 @@ import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.WriteBlocks;
 import io.seqstore.node.catalog.lifecycle.LifecyclePolicy;
 import io.seqstore.node.catalog.lifecycle.LifecycleService;
+import io.seqstore.node.catalog.lifecycle.RepositoryReader;
 import io.seqstore.node.catalog.lifecycle.RolloverConditions;
 import io.seqstore.node.catalog.lifecycle.RolloverService;
+import io.seqstore.node.catalog.lifecycle.SnapshotEvidence;
 import io.seqstore.node.catalog.name.AliasOptions;
 import io.seqstore.node.catalog.template.IndexDefinition;
 import io.seqstore.transport.MessageTypes;
@@ -332,7 +334,15 @@ class CatalogTest {
                 catalog,
                 new RolloverService(catalog, node.getAdminService()),
                 new WriteBlocks(catalog.getMetadataAccess(), node.getAdminService()),
-                _ -> Optional.empty());
+                new RepositoryReader() {
+                    @Override
+                    public Optional<SnapshotEvidence> findEvidence(String policyName) {
+                        return Optional.empty();
+                    }
+
+                    @Override
+                    public void verifyRepository(String repositoryName) {}
+                });
     }
 
     /** Runs {@code concurrentChange} between the first run of {@code plan} and its commit. */

@@ -133,7 +133,7 @@ public final class Server implements AutoCloseable {
                 catalog,
                 rollover,
                 new WriteBlocks(catalog.getMetadataAccess(), node.getAdminService()),
-                snapshots.getScheduler()::findEvidence);
+                snapshots.getScheduler());
         bulkWarmup.startWarmup();
         node.joinCluster(getHttpEndpoint()).thenRun(() -> {
             revocations.startAnswering();

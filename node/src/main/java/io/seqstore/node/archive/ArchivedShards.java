@@ -47,12 +47,15 @@ public final class ArchivedShards implements AutoCloseable {
     private static final int MAX_OPEN_COUNT = 10_000;
     private static final int GET_THREAD_COUNT = 32;
 
+    private record Pools(ThreadPoolExecutor getExecutor, ThreadPoolExecutor scanExecutor) {}
+
     private final ControllerClient controller;
     private final BlobStores stores;
     private final BiFunction<History, Long, OperationSource> sourceFactory;
     private final ArchivedShard.Resources resources;
-    private final ThreadPoolExecutor getExecutor = BoundedExecutors.createExecutor("archive-get", GET_THREAD_COUNT);
-    private final ThreadPoolExecutor scanExecutor = BoundedExecutors.createExecutor("archive-scan", 2);
+
+    /** By repository, so that a hung store delays no other. */
+    private final Map<String, Pools> poolsByRepository = new ConcurrentHashMap<>();
 
     /** Least recently used first. Each holds one reference. */
     private final LinkedHashMap<ShardId, ArchivedShard> openShards = new LinkedHashMap<>();
@@ -149,12 +152,22 @@ public final class ArchivedShards implements AutoCloseable {
                                 shard.releaseReference();
                             }
                         },
-                        getExecutor));
+                        getPools(shardId).getExecutor));
     }
 
     /** Runs {@code scan}, which reads much of the shard past the cache, on a thread that serves only such scans. */
     public <T> CompletableFuture<T> scanShard(ShardId shardId, ShardScan<T> scan) {
-        return passReadBarrier().thenApplyAsync(_ -> runScan(shardId, scan), scanExecutor);
+        return passReadBarrier()
+                .thenCompose(_ ->
+                        CompletableFuture.supplyAsync(() -> runScan(shardId, scan), getPools(shardId).scanExecutor));
+    }
+
+    private Pools getPools(ShardId shardId) {
+        return poolsByRepository.computeIfAbsent(
+                getArchive(shardId).repositoryName(),
+                _ -> new Pools(
+                        BoundedExecutors.createExecutor("archive-get", GET_THREAD_COUNT),
+                        BoundedExecutors.createExecutor("archive-scan", 2)));
     }
 
     /** As {@link #scanShard}, on the calling thread and without a barrier. */
@@ -203,8 +216,10 @@ public final class ArchivedShards implements AutoCloseable {
 
     @Override
     public void close() {
-        getExecutor.shutdown();
-        scanExecutor.shutdown();
+        for (Pools pools : poolsByRepository.values()) {
+            pools.getExecutor.shutdown();
+            pools.scanExecutor.shutdown();
+        }
         closeShards(_ -> true);
     }
 

@@ -104,7 +104,7 @@ record LocalViews(
     }
 
     /** Few queries need the names. They are kept, so that all pages of a scroll see the same aliases. */
-    private Supplier<List<String>> supplyIndexNames(IndexMetadata index) {
+    Supplier<List<String>> supplyIndexNames(IndexMetadata index) {
         AtomicReference<List<String>> indexNames = new AtomicReference<>(List.of());
         return () -> indexNames.updateAndGet(names -> names.isEmpty() ? listIndexNames(index.indexId()) : names);
     }

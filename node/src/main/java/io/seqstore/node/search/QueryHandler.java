@@ -2,24 +2,32 @@ package io.seqstore.node.search;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.Json;
 import io.seqstore.common.Release;
+import io.seqstore.common.TimeBounds;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.IndexArchive;
+import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.archive.ArchivedShard;
 import io.seqstore.node.archive.StoreReads;
 import io.seqstore.node.concurrent.Futures;
 import io.seqstore.node.esql.PlannedSearch;
+import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.search.execution.QueryPhase;
 import io.seqstore.search.execution.QueryResult;
 import io.seqstore.search.execution.SearchSource;
 import io.seqstore.search.execution.SliceExecutor;
 import io.seqstore.search.fetch.HitRenderer;
+import io.seqstore.search.index.SearchView;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.query.QueryContext;
+import io.seqstore.search.query.field.TimeFilter;
 import io.seqstore.search.query.sort.Hit;
 import io.seqstore.search.task.SearchTask;
 import io.seqstore.search.value.FieldTypes;
@@ -39,6 +47,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the query and fetch phases on a data node. */
 final class QueryHandler {
@@ -159,6 +168,7 @@ final class QueryHandler {
 
     private final class QueryOperation implements ShardRunner.ShardOperation {
         private final QueryRequest request;
+        private final JsonNode body;
         private final SearchSource source;
         private final SearchTask task;
         private final QueryPhase phase;
@@ -168,8 +178,8 @@ final class QueryHandler {
             this.task = task;
             task.reserveBytes((long) PARSED_BYTES_PER_BODY_BYTE * request.body().length);
             try {
-                this.source =
-                        TailSearch.parseRemoteBody(Json.MAPPER.readTree(request.body()), request.nowMillis(), task);
+                body = Json.MAPPER.readTree(request.body());
+                this.source = TailSearch.parseRemoteBody(body, request.nowMillis(), task);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -190,6 +200,36 @@ final class QueryHandler {
                             ? searchShard(shardIndex, shard, executor)
                             : searchArchive(shardIndex, shard, executor))
                     .whenComplete((_, _) -> runningShard.close());
+        }
+
+        /** An archive outside the time range contributes only its field types, which the metadata has. A scroll keeps its views. */
+        @Override
+        public @Nullable CompletableFuture<?> tryProcessExcludedShard(ShardTarget target, SliceExecutor executor) {
+            ClusterMetadata current = metadata.get();
+            IndexMetadata index = current.getIndex(target.shardId().indexId());
+            IndexArchive archive = index.settings().getArchive();
+            TimeFilter filter = TimeFilter.findInSearch(body, request.nowMillis());
+            if (archive == null || filter == null || request.isScroll()) {
+                return null;
+            }
+            MappedFields catalog = MappedFieldsReader.getCatalog(current, index);
+            List<TimeBounds> ranges = filter.resolveRanges(catalog);
+            if (archive.shards().stream()
+                    .anyMatch(shard -> ranges.stream().allMatch(range -> range.overlaps(shard.timeBounds())))) {
+                return null;
+            }
+            task.checkActive();
+            SearchView view = SearchView.createEmpty(
+                    catalog, archive.getShard(target.shardId()).checkpoint());
+            return phase.searchShard(
+                            target.shardIndex(),
+                            view,
+                            index,
+                            target.shardId().shardNumber(),
+                            runner.views().supplyIndexNames(index),
+                            _ -> List.of(),
+                            executor)
+                    .whenComplete((_, _) -> view.close());
         }
 
         private CompletableFuture<?> searchShard(int shardIndex, ShardView shard, SliceExecutor executor) {

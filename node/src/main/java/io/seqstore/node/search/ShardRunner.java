@@ -49,6 +49,11 @@ record ShardRunner(
         CompletableFuture<WireWriter> completeResponse(
                 WireWriter response, SearchContext context, RequestProgress progress);
 
+        /** Processes an archived shard without its store, or returns null if the result depends on its content. */
+        default @Nullable CompletableFuture<?> tryProcessExcludedShard(ShardTarget target, SliceExecutor executor) {
+            return null;
+        }
+
         /** Returns whether the views serve later queries, which may need the fields that are being indexed again. */
         default boolean awaitsReindexing() {
             return false;
@@ -254,6 +259,11 @@ record ShardRunner(
                                 throw StoreException.from(failure);
                             }
                             progress.getTask().checkNotCancelled();
+                            CompletableFuture<?> excluded =
+                                    openView == null ? operation.tryProcessExcludedShard(target, executor) : null;
+                            if (excluded != null) {
+                                return excluded;
+                            }
                             // Opening waits for the store, so it must not hold a lock of the map.
                             ShardView shard = openView != null ? openView : views.openArchivedView(target.shardId());
                             context.viewsByShardIndex.put(target.shardIndex(), shard);

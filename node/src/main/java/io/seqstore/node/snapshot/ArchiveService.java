@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,19 +49,21 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
     /** A cluster with read-only access never succeeds. */
     private static final long MAX_PIN_RETRY_DELAY_SECONDS = 600;
 
-    /** Of each kind. Each data node also limits its uploads. */
+    /** Of each kind in each repository, so that a hung one delays no other. Each data node also limits its uploads. */
     private static final int MAX_RUNNING_JOB_COUNT = 64;
 
     private final Node node;
     private final Peers peers;
     private final Catalog catalog;
     private final IOFunction<String, Repository> repositoryOpener;
-    private final JobSet<Long> uploads = new JobSet<>();
+    private final JobSet<Upload> uploads = new JobSet<>();
     private final JobSet<ArchiveRelease> releases = new JobSet<>();
     private final JobSet<Mount> pins = new JobSet<>();
     private final Set<Mount> pinnedMounts = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofVirtual().name("archive-poll").factory());
+
+    private record Upload(long indexId, String repositoryName) {}
 
     /** A move of the repository gives an index another {@code locationVersion}. */
     private record Mount(long indexId, String repositoryName, String snapshotName, long locationVersion) {}
@@ -84,20 +87,21 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
         if (!isLowest && uploads.jobs.isEmpty() && releases.jobs.isEmpty() && pins.jobs.isEmpty()) {
             return;
         }
-        List<Long> indexIds = new ArrayList<>();
+        List<Upload> dueUploads = new ArrayList<>();
         for (IndexMetadata index : metadata.getIndices()) {
             ArchiveRequest request = index.settings().getArchiveRequest();
             if (request != null && RestoreBlock.findSource(index) == null) {
                 String coordinator = ArchiveProcedure.findCoordinator(metadata, request);
                 if (coordinator == null ? isLowest : coordinator.equals(node.getName())) {
-                    indexIds.add(index.indexId());
+                    dueUploads.add(new Upload(index.indexId(), request.repositoryName()));
                 }
             }
         }
-        uploads.startJobs(indexIds, indexId -> createUpload(metadata, indexId));
+        uploads.startJobs(dueUploads, upload -> createUpload(metadata, upload));
         releases.startJobs(
                 isLowest ? ArchiveRelease.ENTRIES.getValues(metadata).values() : List.of(),
                 release -> new Job(
+                        release.repositoryName(),
                         "the release of snapshot [" + release.snapshotName() + "]",
                         () -> applyRelease(release),
                         _ -> {},
@@ -107,6 +111,7 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
         pins.startJobs(
                 mounts.stream().filter(mount -> !pinnedMounts.contains(mount)).toList(),
                 mount -> new Job(
+                        mount.repositoryName,
                         "the pinning of snapshot [" + mount.snapshotName + "]",
                         () -> pinMount(mount),
                         _ -> {},
@@ -159,11 +164,13 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
         }
     }
 
-    private Job createUpload(ClusterMetadata metadata, long indexId) {
+    private Job createUpload(ClusterMetadata metadata, Upload upload) {
+        long indexId = upload.indexId;
         String indexName = metadata.getIndex(indexId).name();
         ArchiveProcedure procedure = new ArchiveProcedure(
                 this, indexId, node.getName(), metadata.getNode(node.getName()).incarnation());
         return new Job(
+                upload.repositoryName,
                 "the archiving of index [" + indexName + "]",
                 () -> {
                     if (procedure.advanceIndex()) {
@@ -232,6 +239,7 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
 
     /** Work that is repeated, with a growing delay after failures, for as long as the metadata asks for it. */
     private static final class Job {
+        private final String repositoryName;
         private final String description;
         private final IORunnable work;
         private final Consumer<String> failureRecorder;
@@ -240,7 +248,13 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
         private volatile int failureCount;
         private volatile long dueNanos = System.nanoTime();
 
-        Job(String description, IORunnable work, Consumer<String> failureRecorder, long maxDelaySeconds) {
+        Job(
+                String repositoryName,
+                String description,
+                IORunnable work,
+                Consumer<String> failureRecorder,
+                long maxDelaySeconds) {
+            this.repositoryName = repositoryName;
             this.maxDelaySeconds = maxDelaySeconds;
             this.description = description;
             this.work = work;
@@ -284,12 +298,16 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
         void startJobs(Collection<K> keys, Function<K, Job> jobFactory) {
             Set<K> currentKeys = Set.copyOf(keys);
             jobs.entrySet().removeIf(entry -> !entry.getValue().isRunning && !currentKeys.contains(entry.getKey()));
-            long runningCount =
-                    jobs.values().stream().filter(job -> job.isRunning).count();
+            Map<String, Integer> runningCounts = new HashMap<>();
+            jobs.values().stream()
+                    .filter(job -> job.isRunning)
+                    .forEach(job -> runningCounts.merge(job.repositoryName, 1, Integer::sum));
             for (K key : keys) {
                 Job job = jobs.computeIfAbsent(key, jobFactory);
-                if (runningCount < MAX_RUNNING_JOB_COUNT && !job.isRunning && System.nanoTime() - job.dueNanos >= 0) {
-                    runningCount++;
+                if (runningCounts.getOrDefault(job.repositoryName, 0) < MAX_RUNNING_JOB_COUNT
+                        && !job.isRunning
+                        && System.nanoTime() - job.dueNanos >= 0) {
+                    runningCounts.merge(job.repositoryName, 1, Integer::sum);
                     job.isRunning = true;
                     Thread.startVirtualThread(job::runOnce);
                 }

@@ -1,8 +1,6 @@
 package io.seqstore.node.snapshot;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.FaultPoints;
@@ -12,6 +10,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.node.archive.ArchiveKeys;
+import io.seqstore.node.catalog.lifecycle.RepositoryReader;
 import io.seqstore.node.catalog.lifecycle.SnapshotEvidence;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
 import java.io.IOException;
@@ -38,16 +37,12 @@ import org.slf4j.LoggerFactory;
  * Stores snapshot policies, takes their snapshots and applies their retention. The lock of a repository excludes concurrent
  * work, so two nodes that both run a policy at worst take an extra snapshot. Thread-safe; its methods block.
  */
-public final class SnapshotScheduler implements AutoCloseable {
+public final class SnapshotScheduler implements RepositoryReader, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotScheduler.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
     private final SnapshotService service;
     private final MetadataAccess metadataAccess;
-
-    /** By repository and snapshot name. A poll of the lifecycle asks once for each index that waits. */
-    private final Cache<List<String>, Optional<SnapshotEvidence>> evidence =
-            Caffeine.newBuilder().expireAfterWrite(POLL_INTERVAL).build();
 
     private final Set<String> runningPolicyNames = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
@@ -122,29 +117,28 @@ public final class SnapshotScheduler implements AutoCloseable {
                                 old == null ? PolicyEntry.Results.NONE : old.results()));
     }
 
-    /** Describes the latest successful snapshot of the policy, if it has one and the repository still holds it. */
+    @Override
     public Optional<SnapshotEvidence> findEvidence(String name) {
         PolicyEntry entry = PolicyEntry.ENTRIES.findValue(metadataAccess.getMetadata(), name);
         if (entry == null) {
             throw createMissingError(name);
         }
         PolicyEntry.Attempt success = entry.results().lastSuccess();
-        return success == null
-                ? Optional.empty()
-                : evidence.get(
-                        List.of(entry.parsePolicy().repositoryName(), success.snapshotName()),
-                        key -> SnapshotService.callRepository(() -> {
-                            Snapshot snapshot =
-                                    service.openRepository(key.getFirst()).readSnapshot(key.getLast());
-                            return snapshot.outcome().state() == Snapshot.State.SUCCESS
-                                    ? Optional.of(new SnapshotEvidence(
-                                            name,
-                                            snapshot.startMillis(),
-                                            snapshot.indices().stream()
-                                                    .collect(Collectors.toMap(
-                                                            Snapshot.Index::indexId, Snapshot.Index::listPositions))))
-                                    : Optional.<SnapshotEvidence>empty();
-                        }));
+        Repository repository = SnapshotService.callRepository(
+                () -> service.openRepository(entry.parsePolicy().repositoryName()));
+        return Optional.ofNullable(success)
+                .map(attempt -> SnapshotService.callRepository(() -> repository.readSnapshot(attempt.snapshotName())))
+                .filter(snapshot -> snapshot.outcome().state() == Snapshot.State.SUCCESS)
+                .map(snapshot -> new SnapshotEvidence(
+                        name,
+                        snapshot.startMillis(),
+                        snapshot.indices().stream()
+                                .collect(Collectors.toMap(Snapshot.Index::indexId, Snapshot.Index::listPositions))));
+    }
+
+    @Override
+    public void verifyRepository(String repositoryName) {
+        SnapshotService.callRepository(() -> service.openRepository(repositoryName));
     }
 
     /** Leaves the snapshots of the policy. */

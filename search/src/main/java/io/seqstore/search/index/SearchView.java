@@ -3,16 +3,19 @@ package io.seqstore.search.index;
 import io.seqstore.search.index.segment.MappedReads;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.index.segment.SourceStore;
+import io.seqstore.search.index.segment.ViewSearcher;
 import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.RuleRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -51,6 +54,19 @@ public final class SearchView implements AutoCloseable {
         maxSeqNo = base.maxSeqNo;
         idResolver = base.idResolver;
         sources = base.sources;
+    }
+
+    /** Returns a view without documents, in which {@code catalog} resolves the fields. */
+    public static SearchView createEmpty(MappedFields catalog, long maxSeqNo) {
+        try {
+            return new SearchView(
+                    new ViewSearcher(new MultiReader()),
+                    new ViewFields(catalog, List.of(), List.of(), List.of(), Set.of(), null),
+                    maxSeqNo,
+                    _ -> new long[0]);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Call before the view is shared with other threads. */

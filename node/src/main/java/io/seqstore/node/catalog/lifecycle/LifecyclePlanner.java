@@ -47,8 +47,12 @@ final class LifecyclePlanner {
 
     record WithdrawArchiveRequest() implements Action {}
 
-    /** A step of {@link ExpiryPlanner}. */
-    record Delete() implements Action {}
+    /**
+     * A step of {@link ExpiryPlanner}.
+     *
+     * @param snapshotPolicyName whose {@link SnapshotEvidence} the step needs, or null
+     */
+    record Delete(@Nullable String snapshotPolicyName) implements Action {}
 
     private LifecyclePlanner() {}
 
@@ -59,7 +63,7 @@ final class LifecyclePlanner {
         }
         if (ExpiryPlanner.isFenced(index)) {
             // The deletion completes, or the fence is lifted.
-            return List.of(new Delete());
+            return List.of(createDeletion(metadata, index, nowMillis));
         }
         Map<String, String> settings = index.settings().getValues();
         if (!settings.containsKey(LifecyclePolicy.POLICY_NAME_KEY)
@@ -84,7 +88,7 @@ final class LifecyclePlanner {
         if (groupName != null && policy.rollover() != null) {
             actions.add(new RollOver(groupName, policy.rollover()));
         } else if (expiry != ExpiryPlanner.Decision.KEEP && expiry != ExpiryPlanner.Decision.WAIT_FOR_ARCHIVE) {
-            actions.add(new Delete());
+            actions.add(createDeletion(metadata, index, nowMillis));
         } else if (isBlockable(metadata, index, nowMillis)) {
             actions.add(new BlockWrites());
         } else if (ArchivePlanner.isRequestDue(metadata, index, nowMillis)) {
@@ -93,6 +97,16 @@ final class LifecyclePlanner {
             actions.add(new Allocate());
         }
         return actions;
+    }
+
+    private static Delete createDeletion(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
+        return new Delete(
+                ExpiryPlanner.decideDeletion(metadata, index, nowMillis, null, null)
+                                == ExpiryPlanner.Decision.WAIT_FOR_SNAPSHOT
+                        ? LifecyclePolicy.getPolicy(metadata, index)
+                                .deleteOptions()
+                                .snapshotPolicyName()
+                        : null);
     }
 
     /** Returns whether all in-sync copies of a shard may be cut off together, and so still accept writes by old metadata. */

@@ -2,8 +2,11 @@ package io.seqstore.node.catalog.lifecycle;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.PeriodicTasks;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ArchiveRequest;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.NodeSettings;
@@ -23,16 +26,17 @@ import io.seqstore.node.catalog.lifecycle.LifecyclePlanner.RollOver;
 import io.seqstore.node.catalog.lifecycle.LifecyclePlanner.WithdrawArchiveRequest;
 import io.seqstore.node.catalog.transaction.ClockSample;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +44,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies lifecycle policies and {@link ReplicaExpansion} periodically. The live node with the lowest name does the work; every step is a conditional
- * transaction, so two nodes that both consider themselves lowest do no harm.
+ * Applies lifecycle policies and {@link ReplicaExpansion} periodically. The live node with the lowest name does the work, and the lowest data node
+ * that which needs a repository. Every step is a conditional transaction, so two nodes that both consider themselves lowest do no harm. No step reads
+ * a repository, so one that hangs occupies none of the shared threads.
  */
 public final class LifecycleService implements AutoCloseable {
     public static final Setting<Duration> POLL_INTERVAL = Setting.ofDuration("indices.lifecycle.poll_interval", "30s");
@@ -68,23 +73,20 @@ public final class LifecycleService implements AutoCloseable {
     private final Catalog catalog;
     private final RolloverService rolloverService;
     private final WriteBlocks writeBlocks;
-
-    private final Function<String, Optional<SnapshotEvidence>> evidenceReader;
+    private final RepositoryReader repositoryReader;
+    private final RepositoryChecks repositoryChecks;
 
     private record Step(IndexMetadata index, List<Action> actions) {}
 
-    /**
-     * Starts polling, unless the interval is 0 or -1.
-     *
-     * @param evidenceReader takes the name of a snapshot policy, and may block
-     */
+    /** Starts polling, unless the interval is 0 or -1. */
     public LifecycleService(
             Settings settings,
             Catalog catalog,
             RolloverService rolloverService,
             WriteBlocks writeBlocks,
-            Function<String, Optional<SnapshotEvidence>> evidenceReader) {
-        this.evidenceReader = evidenceReader;
+            RepositoryReader repositoryReader) {
+        this.repositoryReader = repositoryReader;
+        repositoryChecks = new RepositoryChecks(catalog.getMetadataAccess());
         this.nodeName = settings.get(NodeSettings.NODE_NAME);
         this.catalog = catalog;
         this.rolloverService = rolloverService;
@@ -102,19 +104,75 @@ public final class LifecycleService implements AutoCloseable {
 
     private void applyPolicies() {
         ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
-        if (metadata.getNodes().stream()
-                .filter(NodeMetadata::isLive)
-                .limit(1)
-                .noneMatch(node -> node.name().equals(nodeName))) {
+        boolean isLowest = nodeName.equals(findLowestNode(metadata, _ -> true));
+        // Only data nodes are known to have the mounts. One of an earlier release acts only if it is the lowest of all.
+        String dataNodeName = findLowestNode(
+                metadata,
+                node -> node.descriptor().hasDataRole()
+                        && FeatureLevels.isSupportedByNode(metadata, node.name(), Release.FEATURE_LEVEL_0_5_0));
+        boolean readsRepositories = dataNodeName == null ? isLowest : dataNodeName.equals(nodeName);
+        if (!isLowest && !readsRepositories) {
             return;
         }
         long nowMillis = FaultPoints.getWallClockMillis();
-        metadata.getIndices().stream()
-                .filter(index -> !busyIndexIds.contains(index.indexId()))
-                .map(index -> new Step(index, selectActions(metadata, index, nowMillis)))
-                .filter(step -> !step.actions.isEmpty())
+        List<Step> steps = new ArrayList<>();
+        Map<String, List<IndexMetadata>> indicesBySnapshotPolicy = new HashMap<>();
+        for (IndexMetadata index : metadata.getIndices()) {
+            List<Action> actions = new ArrayList<>(selectActions(metadata, index, nowMillis));
+            if (!actions.isEmpty() && actions.getLast() instanceof Delete(String policyName) && policyName != null) {
+                actions.removeLast();
+                indicesBySnapshotPolicy
+                        .computeIfAbsent(policyName, _ -> new ArrayList<>())
+                        .add(index);
+            }
+            if (isLowest && !actions.isEmpty() && !busyIndexIds.contains(index.indexId())) {
+                steps.add(new Step(index, actions));
+            }
+        }
+        steps.stream()
                 .gather(Gatherers.windowFixed(STATISTICS_BATCH_SIZE))
-                .forEach(steps -> startSteps(metadata, steps, nowMillis));
+                .forEach(batch -> startSteps(metadata, batch, nowMillis));
+        if (readsRepositories) {
+            startRepositoryChecks(metadata, indicesBySnapshotPolicy);
+        }
+    }
+
+    private static @Nullable String findLowestNode(ClusterMetadata metadata, Predicate<NodeMetadata> filter) {
+        return metadata.getNodes().stream()
+                .filter(filter.and(NodeMetadata::isLive))
+                .map(NodeMetadata::name)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void startRepositoryChecks(
+            ClusterMetadata metadata, Map<String, List<IndexMetadata>> indicesBySnapshotPolicy) {
+        Map<String, Runnable> checks = new HashMap<>();
+        indicesBySnapshotPolicy.forEach((policyName, indices) -> checks.put(
+                RepositoryChecks.formatPolicySubject(policyName), () -> startDeletions(metadata, policyName, indices)));
+        for (IndexMetadata index : metadata.getIndices()) {
+            // An upload can wait for its turn or hang for hours, and reports nothing meanwhile.
+            ArchiveRequest request = index.settings().getArchiveRequest();
+            if (request != null) {
+                checks.put(
+                        RepositoryChecks.formatRepositorySubject(request.repositoryName()),
+                        () -> repositoryReader.verifyRepository(request.repositoryName()));
+            }
+        }
+        repositoryChecks.retainFailures(checks.keySet());
+        checks.forEach(repositoryChecks::startCheck);
+    }
+
+    /** The steps also follow a failed read, and then lift the fence of an interrupted deletion. */
+    private void startDeletions(ClusterMetadata metadata, String policyName, List<IndexMetadata> indices) {
+        SnapshotEvidence evidence = null;
+        try {
+            evidence = repositoryReader.findEvidence(policyName).orElse(null);
+        } finally {
+            for (IndexMetadata index : indices) {
+                startStep(metadata, index, List.of(new Delete(policyName)), evidence);
+            }
+        }
     }
 
     private static List<Action> selectActions(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
@@ -142,15 +200,24 @@ public final class LifecycleService implements AutoCloseable {
                     .filter(action ->
                             !(action instanceof RollOver rollover) || rollover.isDue(index, nowMillis, copies))
                     .toList();
-            if (!actions.isEmpty() && busyIndexIds.add(index.indexId())) {
-                String streamName = LifecyclePlanner.findDataStream(metadata, index);
-                (streamName != null ? streamStepExecutor : indexStepExecutor)
-                        .execute(() -> runActions(index, streamName, actions));
-            }
+            startStep(metadata, index, actions, null);
         }
     }
 
-    private void runActions(IndexMetadata index, @Nullable String streamName, List<Action> actions) {
+    private void startStep(
+            ClusterMetadata metadata, IndexMetadata index, List<Action> actions, @Nullable SnapshotEvidence evidence) {
+        if (!actions.isEmpty() && busyIndexIds.add(index.indexId())) {
+            String streamName = LifecyclePlanner.findDataStream(metadata, index);
+            (streamName != null ? streamStepExecutor : indexStepExecutor)
+                    .execute(() -> runActions(index, streamName, actions, evidence));
+        }
+    }
+
+    private void runActions(
+            IndexMetadata index,
+            @Nullable String streamName,
+            List<Action> actions,
+            @Nullable SnapshotEvidence evidence) {
         try {
             // The step may have waited for a thread, or for the previous step of its index.
             ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
@@ -171,7 +238,7 @@ public final class LifecycleService implements AutoCloseable {
                                 catalog,
                                 index.indexId(),
                                 planner -> ArchivePlanner.planWithdrawal(planner, index.indexId()));
-                    case Delete _ -> deleteIndex(index, streamName);
+                    case Delete _ -> deleteIndex(index, streamName, evidence);
                 }
             }
         } catch (RuntimeException failure) {
@@ -246,20 +313,13 @@ public final class LifecycleService implements AutoCloseable {
         return clocks.earliestMillis();
     }
 
-    private void deleteIndex(IndexMetadata index, @Nullable String streamName) {
+    private void deleteIndex(IndexMetadata index, @Nullable String streamName, @Nullable SnapshotEvidence evidence) {
         ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
         IndexMetadata current = metadata.findIndex(index.indexId());
         if (current == null) {
             return;
         }
         long nowMillis = FaultPoints.getWallClockMillis();
-        SnapshotEvidence evidence = Optional.ofNullable(LifecyclePolicy.getPolicy(metadata, current)
-                        .deleteOptions()
-                        .snapshotPolicyName())
-                .filter(_ -> ExpiryPlanner.decideDeletion(metadata, current, nowMillis, null, null)
-                        == Decision.WAIT_FOR_SNAPSHOT)
-                .flatMap(evidenceReader)
-                .orElse(null);
         if (!ExpiryPlanner.isFenced(current)
                 && ExpiryPlanner.decideDeletion(metadata, current, nowMillis, evidence, null)
                         == Decision.WAIT_FOR_SNAPSHOT) {

@@ -1,5 +1,7 @@
 package io.seqstore.node.catalog.lifecycle;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ArchiveRequest;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -88,8 +90,17 @@ public record LifecycleStep(
             return computeArchiveStep(metadata, index, policy, policyName, nowMillis);
         }
         if (expiry == ExpiryPlanner.Decision.WAIT_FOR_SNAPSHOT) {
+            String problem = RepositoryChecks.findFailure(
+                    metadata,
+                    RepositoryChecks.formatPolicySubject(
+                            requireNonNull(policy.deleteOptions().snapshotPolicyName())));
             return new LifecycleStep(
-                    policyName, originMillis, "delete", "wait_for_snapshot", "wait-for-snapshot", null);
+                    policyName,
+                    originMillis,
+                    "delete",
+                    "wait_for_snapshot",
+                    problem == null ? "wait-for-snapshot" : "ERROR",
+                    problem);
         }
         return LifecyclePlanner.isWriteIndex(metadata, index)
                 ? new LifecycleStep(
@@ -115,7 +126,11 @@ public record LifecycleStep(
         } else if (index.settings().getArchive() != null) {
             return new LifecycleStep(policyName, originMillis, action.phaseName(), "complete", "complete", null);
         }
-        String problem = request != null ? request.failure() : null;
+        String problem = RepositoryChecks.findFailure(
+                metadata, RepositoryChecks.formatRepositorySubject(action.repositoryName()));
+        if (problem == null && request != null) {
+            problem = request.failure();
+        }
         if (RepositoryLocations.ENTRIES.findValue(metadata, action.repositoryName()) == null) {
             problem = RepositoryLocations.createMissingError(action.repositoryName())
                     .getReason();

@@ -107,7 +107,7 @@ class LifecyclePlannerTest {
         catalog.advanceClock(6 * DAY_MILLIS);
         assertThat(selectActions(0)).isEmpty();
         catalog.advanceClock(2 * DAY_MILLIS);
-        assertThat(selectActions(0)).containsExactly(new Delete());
+        assertThat(selectActions(0)).containsExactly(new Delete(null));
         assertThat(selectActions(1)).singleElement().isInstanceOf(RollOver.class);
     }
 

@@ -127,7 +127,6 @@
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>url-connection-client</artifactId>
-      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.antlr</groupId>

@@ -10,7 +10,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.LegacyRetryStrategy;
+import software.amazon.awssdk.retries.StandardRetryStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -36,6 +40,12 @@ public final class BlobStores {
 
     /** The HTTP client limits only the wait for a response, and a stalled server also blocks an upload. */
     private static final Duration S3_ATTEMPT_TIMEOUT = Duration.ofMinutes(2);
+
+    /** Amazon advises this for small requests. */
+    private static final Duration S3_HEDGING_DELAY = Duration.ofSeconds(2);
+
+    /** Amazon sends these with status 409 when writes overlap, and applies none. The SDK does not retry them. */
+    private static final List<String> S3_CONFLICT_CODES = List.of("ConditionalRequestConflict", "OperationAborted");
 
     private final Settings settings;
     private final List<Path> allowedRoots;
@@ -64,25 +74,39 @@ public final class BlobStores {
                 400, "repository_exception", "location [" + location + "] is not within path.repo=" + allowedRoots);
     }
 
-    /** Blobs have their own checksums, and many S3 servers lack the newer checksum headers. */
     private synchronized S3Client getS3Client() {
         if (s3Client == null) {
             // The JDK otherwise keeps 5 idle connections, and the parallel reads of archives would each open another.
             System.getProperties().putIfAbsent("http.maxConnections", "128");
-            S3ClientBuilder builder = S3Client.builder()
+            S3ClientBuilder builder = createS3Builder(S3_HEDGING_DELAY)
                     .region(Region.of(settings.get(S3_REGION)))
-                    .forcePathStyle(settings.get(S3_PATH_STYLE))
-                    .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                    .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                    .overrideConfiguration(configuration -> configuration
-                            .apiCallAttemptTimeout(S3_ATTEMPT_TIMEOUT)
-                            // Amazon sends this 409 when conditional writes overlap, and applies neither.
-                            .retryStrategy(strategy -> strategy.retryOnException(
-                                    failure -> S3BlobStore.hasErrorCode(failure, "ConditionalRequestConflict"))))
-                    .addPlugin(LegacyMd5Plugin.create());
+                    .forcePathStyle(settings.get(S3_PATH_STYLE));
             String endpoint = settings.get(S3_ENDPOINT);
             s3Client = (endpoint.isEmpty() ? builder : builder.endpointOverride(URI.create(endpoint))).build();
         }
         return s3Client;
+    }
+
+    /** Blobs have their own checksums, and many S3 servers lack the newer checksum headers. */
+    static S3ClientBuilder createS3Builder(Duration hedgingDelay) {
+        return S3Client.builder()
+                .httpClient(new HedgingHttpClient(UrlConnectionHttpClient.create(), hedgingDelay))
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .overrideConfiguration(configuration -> configuration
+                        .apiCallAttemptTimeout(S3_ATTEMPT_TIMEOUT)
+                        .retryStrategy(BlobStores::configureRetries))
+                .addPlugin(LegacyMd5Plugin.create());
+    }
+
+    private static void configureRetries(RetryStrategy.Builder<?, ?> strategy) {
+        strategy.retryOnException(
+                failure -> S3_CONFLICT_CODES.stream().anyMatch(code -> S3BlobStore.hasErrorCode(failure, code)));
+        // All buckets share the client, so the failures of one would end the retries of the others.
+        if (strategy instanceof LegacyRetryStrategy.Builder legacy) {
+            legacy.circuitBreakerEnabled(false);
+        } else if (strategy instanceof StandardRetryStrategy.Builder standard) {
+            standard.circuitBreakerEnabled(false);
+        }
     }
 }

@@ -57,7 +57,7 @@ record S3BlobStore(S3Client client, S3Location location) implements BlobStore {
         }
     }
 
-    static boolean hasErrorCode(Throwable failure, String errorCode) {
+    static boolean hasErrorCode(@Nullable Throwable failure, String errorCode) {
         return failure instanceof S3Exception refusal
                 && refusal.awsErrorDetails() != null
                 && errorCode.equals(refusal.awsErrorDetails().errorCode());

@@ -25,6 +25,8 @@ final class S3Lock implements BlobStore.Lock {
     private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(3);
     private static final Duration EXPIRY = Duration.ofSeconds(20);
 
+    private static final ScopedValue<Boolean> RENEWAL = ScopedValue.newInstance();
+
     private final S3BlobStore store;
     private final String key;
     private final ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor(
@@ -67,6 +69,11 @@ final class S3Lock implements BlobStore.Lock {
                 && lockObject.age().compareTo(EXPIRY) < 0;
     }
 
+    /** Returns whether the current thread renews a lock. Its write may be sent twice, and must not wait until the lock expires. */
+    static boolean isRenewing() {
+        return RENEWAL.isBound();
+    }
+
     @Override
     public boolean canExpire() {
         return true;
@@ -104,7 +111,8 @@ final class S3Lock implements BlobStore.Lock {
 
     private synchronized boolean renewLock() throws IOException {
         if (entityTag != null) {
-            entityTag = store.replaceObject(key, entityTag, nextContent);
+            String expectedTag = entityTag;
+            entityTag = ScopedValue.where(RENEWAL, true).call(() -> store.replaceObject(key, expectedTag, nextContent));
             nextContent = createContent(HELD);
         }
         return entityTag != null;

@@ -18,13 +18,16 @@ final class S3Upload extends OutputStream {
     private final S3BlobStore store;
     private final S3Client client;
     private final String bucket;
+    private final String key;
     private final String objectKey;
     private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     private final List<CompletedPart> parts = new ArrayList<>();
     private @Nullable String uploadId;
+    private long sizeBytes;
 
     S3Upload(S3BlobStore store, String key) {
         this.store = store;
+        this.key = key;
         client = store.client();
         bucket = store.location().bucket();
         objectKey = store.location().resolveKey(key);
@@ -41,6 +44,7 @@ final class S3Upload extends OutputStream {
             uploadPart();
         }
         buffer.write(bytes, offset, length);
+        sizeBytes += length;
     }
 
     void complete() throws IOException {
@@ -52,12 +56,19 @@ final class S3Upload extends OutputStream {
             return;
         }
         uploadPart();
-        store.sendRequest(
-                objectKey,
-                () -> client.completeMultipartUpload(request -> request.bucket(bucket)
-                        .key(objectKey)
-                        .uploadId(uploadId)
-                        .multipartUpload(upload -> upload.parts(parts))));
+        try {
+            store.sendRequest(
+                    objectKey,
+                    () -> client.completeMultipartUpload(request -> request.bucket(bucket)
+                            .key(objectKey)
+                            .uploadId(uploadId)
+                            .multipartUpload(upload -> upload.parts(parts))));
+        } catch (IOException failure) {
+            // The client repeats a request whose response was lost, and the upload has ended by then.
+            if (!S3BlobStore.hasErrorCode(failure.getCause(), "NoSuchUpload") || store.findSize(key) != sizeBytes) {
+                throw failure;
+            }
+        }
         uploadId = null;
     }
 

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.seqstore.common.Json;
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Operation;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.archive.ArchivedShards;
@@ -32,7 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
+import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the snapshot or the restore of each shard on a node that holds a copy of it. */
@@ -64,6 +66,7 @@ public final class ShardTasks {
 
     private final Peers peers;
     private final LocalCopies copies;
+    private final WriteService writeService;
     private final BlobStores stores;
     private final ArchivedShards archives;
 
@@ -75,12 +78,9 @@ public final class ShardTasks {
         this.peers = peers;
         this.copies = copies;
         this.stores = stores;
-        registerHandler(MessageTypes.SNAPSHOT_SHARD, task -> () -> writeIncrement(task));
-        registerHandler(MessageTypes.RESTORE_SHARD, task -> () -> {
-            new ShardRestore(peers, writeService, task.shardId, task.mappingVersions)
-                    .restoreDocuments(new Repository(stores.openStore(task.location)), task.shard);
-            return task.shard;
-        });
+        this.writeService = writeService;
+        registerHandler(MessageTypes.SNAPSHOT_SHARD, this::writeIncrement);
+        registerHandler(MessageTypes.RESTORE_SHARD, this::restoreDocuments);
     }
 
     /** Extends {@code previous} to cover every write acknowledged before this call. */
@@ -126,17 +126,24 @@ public final class ShardTasks {
                 }
                 return true;
             });
-            return response.exceptionally(failure -> {
-                StoreException cause = StoreException.from(failure);
-                lastCorruption.set(
-                        cause.getStatus() == 500 && cause.getType().equals("corrupt_index_exception") ? cause : null);
-                if (cause.getStatus() == 503 && cause.getType().equals("repository_exception")) {
-                    repositoryFailures.put(nodeName, cause);
-                } else if (cause.getStatus() == 503) {
-                    lastCause.set(nodeName);
-                }
-                throw cause;
-            });
+            return response.exceptionallyCompose(
+                            failure -> messageType == MessageTypes.RESTORE_SHARD && mayLackFormat(nodeName, failure)
+                                    ? startTask(task, CompletableFuture.completedFuture(true), this::restoreDocuments)
+                                            .thenApply(result -> new WireReader(result.toByteArray()))
+                                    : CompletableFuture.failedFuture(failure))
+                    .exceptionally(failure -> {
+                        StoreException cause = StoreException.from(failure);
+                        lastCorruption.set(
+                                cause.getStatus() == 500 && cause.getType().equals("corrupt_index_exception")
+                                        ? cause
+                                        : null);
+                        if (cause.getStatus() == 503 && cause.getType().equals("repository_exception")) {
+                            repositoryFailures.put(nodeName, cause);
+                        } else if (cause.getStatus() == 503) {
+                            lastCause.set(nodeName);
+                        }
+                        throw cause;
+                    });
         });
         return attempt.exceptionallyCompose(failure -> {
             StoreException corruption = lastCorruption.get();
@@ -148,6 +155,12 @@ public final class ShardTasks {
                     ? routeTask(messageType, task, repositoryFailures, retriedCauses)
                     : CompletableFuture.failedFuture(failure);
         });
+    }
+
+    /** An earlier release takes a later format for damage. Any node that reads the files can write their documents, so this one does. */
+    private boolean mayLackFormat(String nodeName, Throwable failure) {
+        return StoreException.from(failure).getStatus() == 500
+                && !FeatureLevels.isSupportedByNode(peers.getMetadata(), nodeName, Release.CURRENT.maxFeatureLevel());
     }
 
     /** Repeats {@code check}, which may block, until {@code response} is done, and fails that if the check does. */
@@ -165,24 +178,37 @@ public final class ShardTasks {
                 });
     }
 
-    private void registerHandler(int messageType, Function<Task, Callable<Snapshot.Shard>> handler) {
+    private void registerHandler(int messageType, IOFunction<Task, Snapshot.Shard> handler) {
         peers.registerHandler(messageType, request -> {
             Task task = decodeJson(request, Task.class);
-            Repository repository = new Repository(stores.openStore(task.location));
-            Executor executor = executors.computeIfAbsent(
-                    task.location, _ -> RepositoryThreads.createExecutor("snapshot-", CONCURRENT_TASK_COUNT));
-            // A task does not start once its response has failed.
-            CompletableFuture<?> barrier = archives.isArchived(task.shardId)
-                    ? archives.passReadBarrier()
-                    : copies.passReadBarrier(task.shardId);
-            CompletableFuture<WireWriter> response = barrier.thenApplyAsync(
-                    _ -> encodeJson(SnapshotService.callRepository(handler.apply(task))), executor);
-            watchResponse(response, () -> {
-                repository.verifyId(null);
-                return true;
-            });
-            return response;
+            return startTask(
+                    task,
+                    archives.isArchived(task.shardId)
+                            ? archives.passReadBarrier()
+                            : copies.passReadBarrier(task.shardId),
+                    handler);
         });
+    }
+
+    private CompletableFuture<WireWriter> startTask(
+            Task task, CompletableFuture<?> barrier, IOFunction<Task, Snapshot.Shard> handler) {
+        Repository repository = new Repository(stores.openStore(task.location));
+        Executor executor = executors.computeIfAbsent(
+                task.location, _ -> RepositoryThreads.createExecutor("snapshot-", CONCURRENT_TASK_COUNT));
+        // A task does not start once its response has failed.
+        CompletableFuture<WireWriter> response = barrier.thenApplyAsync(
+                _ -> encodeJson(SnapshotService.callRepository(() -> handler.apply(task))), executor);
+        watchResponse(response, () -> {
+            repository.verifyId(null);
+            return true;
+        });
+        return response;
+    }
+
+    private Snapshot.Shard restoreDocuments(Task task) throws IOException {
+        new ShardRestore(peers, writeService, task.shardId, task.mappingVersions)
+                .restoreDocuments(new Repository(stores.openStore(task.location)), task.shard);
+        return task.shard;
     }
 
     private Snapshot.Shard writeIncrement(Task task) throws IOException {

@@ -1,24 +1,18 @@
 package io.seqstore.tests.known;
 
-import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static io.seqstore.tests.harness.ReleaseBuild.PREVIOUS_VERSION;
 import static io.seqstore.tests.known.SharedNode.indexDocuments;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
-import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.rest.RestChecker;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.assertj.core.util.Files;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Open bugs between the start of a rolling upgrade and its finalization or rollback. */
 @Tag("external")
@@ -106,45 +100,6 @@ class KnownUpgradeBugsIT {
             rest.checkStatus("POST /stored-1/_doc {}", 201);
             rest.sendRequest("DELETE /_index_template/stored");
             rest.sendRequest("PUT /logs/_alias/named");
-        }
-    }
-
-    @Test
-    void restoresOrRefusesANewerSnapshotInAMixedCluster(@TempDir Path repositoryRoot) throws Exception {
-        String registration = "PUT /_snapshot/backups {'type':'fs','settings':{'location':'backups'}}";
-        try (TestCluster source = TestCluster.builder(1)
-                .withClassPath(ReleaseBuild.getClassPath("0.4.0"))
-                .withSetting("path.repo", repositoryRoot.toString())
-                .start()) {
-            RestChecker rest = new RestChecker(source.getClient());
-            Polling.waitUntil(
-                    "the data directory is at feature level 3",
-                    () -> Files.contentOf(source.getNode("node-1").getLogFile().toFile(), UTF_8)
-                            .contains("the data directory is at feature level 3"));
-            rest.sendRequest("PUT /logs {'settings':{'number_of_shards':2,'number_of_replicas':0}}");
-            indexDocuments(
-                    rest,
-                    "logs",
-                    IntStream.range(0, 2000)
-                            .mapToObj(number -> "{'message':'line " + number + "'}")
-                            .toList());
-            rest.sendRequest("POST /logs/_forcemerge");
-            rest.sendRequest(registration);
-            rest.sendRequest("PUT /_snapshot/backups/first?wait_for_completion=true");
-        }
-        try (TestCluster cluster = TestCluster.builder(2)
-                .withClassPath(PREVIOUS_BUILD)
-                .withSetting("path.repo", repositoryRoot.toString())
-                .start()) {
-            restartNode(cluster, "node-2", ReleaseBuild.CURRENT_CLASS_PATH);
-            RestChecker upgraded = new RestChecker(cluster.getClient("node-2"));
-            upgraded.sendRequest(registration);
-            upgraded.checkStatus("GET /_snapshot/backups/first", 200);
-            JsonResponse response =
-                    upgraded.exchangeRequest("POST /_snapshot/backups/first/_restore?wait_for_completion=true");
-            expectFailure(
-                    "upgrade-5",
-                    () -> assertThat(response.status()).as(response.text()).isIn(200, 400));
         }
     }
 

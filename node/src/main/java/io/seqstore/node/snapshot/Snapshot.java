@@ -350,6 +350,11 @@ public record Snapshot(
                 name, uuid, clusterUuid, startMillis, outcome, indices, groups, globalEntries, hasMappingHistory, run);
     }
 
+    Snapshot withGlobalEntries(Map<String, Map<String, String>> entries) {
+        return new Snapshot(
+                name, uuid, clusterUuid, startMillis, outcome, indices, groups, entries, hasMappingHistory, policyRun);
+    }
+
     Snapshot withoutContent() {
         return new Snapshot(
                 name,

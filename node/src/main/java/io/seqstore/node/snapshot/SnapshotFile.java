@@ -7,6 +7,7 @@ import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.seqstore.common.Json;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.node.archive.ArchiveKeys;
+import io.seqstore.node.catalog.lifecycle.PolicyUpgrade;
 import io.seqstore.storage.io.FileFormat;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -78,7 +79,11 @@ final class SnapshotFile {
         if (snapshot.outcome().equals(INCOMPLETE_ARCHIVE)) {
             snapshot = snapshot.withOutcome(IN_PROGRESS, snapshot.indices());
         }
-        return reader.hasRemaining() && reader.readBoolean()
+        if (!reader.hasRemaining()) {
+            // Only the releases before 0.4.0 omit the next field.
+            return snapshot.withGlobalEntries(PolicyUpgrade.upgradeEntries(snapshot.globalEntries()));
+        }
+        return reader.readBoolean()
                 ? snapshot.withPolicyRun(
                         new Snapshot.PolicyRun(reader.readString(), reader.readVarLong(), reader.readLong()))
                 : snapshot;

@@ -17,6 +17,7 @@ import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.lifecycle.ArchivePlanner;
 import io.seqstore.node.catalog.lifecycle.LifecyclePolicy;
+import io.seqstore.node.catalog.lifecycle.PolicyUpgrade;
 import io.seqstore.node.catalog.name.IndexGroup;
 import io.seqstore.node.catalog.name.IndexResources;
 import io.seqstore.node.catalog.template.Templates;
@@ -280,7 +281,14 @@ public final class SnapshotService implements AutoCloseable {
                     metadata.getEntries(type.getKind()).stream()
                             .collect(Collectors.toMap(MetadataEntry::name, MetadataEntry::json))));
         }
-        return Snapshot.describeIndices(name, metadata, indices, IndexGroup.ENTRIES.getValues(metadata), globalEntries);
+        return Snapshot.describeIndices(
+                name,
+                metadata,
+                indices,
+                IndexGroup.ENTRIES.getValues(metadata),
+                FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_4_0)
+                        ? globalEntries
+                        : PolicyUpgrade.upgradeEntries(globalEntries));
     }
 
     private Snapshot completeSnapshot(

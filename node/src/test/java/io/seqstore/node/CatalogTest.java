@@ -278,6 +278,28 @@ class CatalogTest {
         }
     }
 
+    @Test
+    void startsTheAgeOfAnIndexWithItsRollover() {
+        String name = "logs-age-confirmed";
+        long indexId = Catalog.findWriteIndex(catalog.commitPlan(planner -> planner.createDataStream(name)), name)
+                .indexId();
+
+        new RolloverService(catalog, node.getAdminService())
+                .rollOverIndex(
+                        new RolloverService.Request(
+                                name,
+                                null,
+                                IndexDefinition.EMPTY,
+                                new RolloverConditions(List.of()),
+                                false,
+                                false,
+                                Duration.ofMinutes(1)),
+                        _ -> true);
+
+        waitUntil(metadata ->
+                !metadata.getIndex(indexId).settings().getValues().containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY));
+    }
+
     @ParameterizedTest
     @CsvSource({"logs-age-behind, 40, 0, false", "logs-age-ahead, 0, -40, false", "logs-age-equal, 0, 0, true"})
     void measuresRolloverAgeFromTheLatestToTheEarliestClock(

@@ -1,6 +1,7 @@
 package io.seqstore.node.catalog.lifecycle;
 
 import io.seqstore.common.Release;
+import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
@@ -8,6 +9,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.admin.CopyStatistics;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.RestoreBlock;
@@ -119,12 +121,23 @@ final class LifecyclePlanner {
                 .anyMatch(nodes -> !nodes.isEmpty() && nodes.stream().noneMatch(NodeMetadata::isReachable));
     }
 
-    /** Starts an unconfirmed age again, once enough clocks answer and no shard is isolated. */
+    /** Returns the shards whose primaries must confirm the metadata before {@link #planDateConfirmation}. That checks the others. */
+    static List<ShardId> listShardsWithPrimary(ClusterMetadata metadata, IndexMetadata index) {
+        return metadata.getShards(index).stream()
+                .filter(shard -> shard.primaryNode() != null)
+                .map(ShardMetadata::shardId)
+                .toList();
+    }
+
+    /** Starts an unconfirmed age, once enough clocks answer and no shard is isolated. */
     static void planDateConfirmation(IndexPlanner planner, long indexId) {
+        IndexMetadata index = planner.getMetadata().findIndex(indexId);
+        if (index == null || !index.settings().getValues().containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY)) {
+            return;
+        }
         Map<String, String> date = planner.createDateSettings(LifecyclePolicy.START_DATE);
         if (!date.containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY)
-                && !hasIsolatedShard(
-                        planner.getMetadata(), planner.getMetadata().getIndex(indexId))) {
+                && !hasIsolatedShard(planner.getMetadata(), index)) {
             planner.addChange(
                     new MetadataChange.UpdateSettings(indexId, date, List.of(LifecyclePolicy.UNCONFIRMED_DATE_KEY)));
         }

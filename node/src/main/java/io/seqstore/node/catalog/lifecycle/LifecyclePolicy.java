@@ -65,8 +65,8 @@ public record LifecyclePolicy(
     public static final Setting<Long> START_DATE = new Setting<>("index.lifecycle.start_date", "-1", Long::parseLong);
 
     /**
-     * Set while the start or rollover date comes from too few clocks, or a shard may not know of the rollover. The age starts again
-     * once that ends.
+     * Set while the start or rollover date comes from too few clocks, and from a rollover until all primaries know of it. The age
+     * starts again once that ends.
      */
     public static final String UNCONFIRMED_DATE_KEY = "index.lifecycle.unconfirmed_date";
 

@@ -228,7 +228,7 @@ public final class LifecycleService implements AutoCloseable {
                     actions.stream().filter(currentActions::contains).toList()) {
                 switch (action) {
                     case ExpandReplicas _ -> expandReplicas(index, streamName);
-                    case ConfirmDate _ -> confirmDate(index, streamName);
+                    case ConfirmDate _ -> rolloverService.confirmDate(streamName, index.indexId());
                     case RollOver rollover -> rollOverIndex(index, rollover);
                     case BlockWrites _ -> blockWrites(index, streamName);
                     case LifecyclePlanner.Allocate _ -> changeReplicas(index, streamName);
@@ -259,13 +259,6 @@ public final class LifecycleService implements AutoCloseable {
         catalog.getMetadataAccess()
                 .commitChanges(
                         streamName, latest -> ReplicaExpansion.planChanges(latest.getIndex(index.indexId()), latest));
-    }
-
-    private void confirmDate(IndexMetadata index, @Nullable String streamName) {
-        catalog.commitGroupPlan(
-                streamName,
-                /* acceptsDataLoss= */ false,
-                planner -> LifecyclePlanner.planDateConfirmation(planner, index.indexId()));
     }
 
     private void rollOverIndex(IndexMetadata index, RollOver rollover) {

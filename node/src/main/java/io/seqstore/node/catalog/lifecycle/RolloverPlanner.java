@@ -208,15 +208,6 @@ public final class RolloverPlanner {
         return group;
     }
 
-    /** Suspends the age of an index that has rolled over, if a shard has since turned out to be isolated. */
-    static void planUnconfirmedDate(IndexPlanner planner, long indexId) {
-        IndexMetadata index = planner.getMetadata().findIndex(indexId);
-        if (index != null && LifecyclePlanner.hasIsolatedShard(planner.getMetadata(), index)) {
-            planner.addChange(new MetadataChange.UpdateSettings(
-                    indexId, Map.of(LifecyclePolicy.UNCONFIRMED_DATE_KEY, "true"), List.of()));
-        }
-    }
-
     static void planSwitch(IndexPlanner planner, Request request, IndexMetadata source, String successorName) {
         String groupName = request.groupName();
         IndexGroup group = requireWriteIndex(planner, groupName, source);
@@ -239,9 +230,8 @@ public final class RolloverPlanner {
                 planner.createDateSettings(LifecyclePolicy.START_DATE),
                 List.of(IndexSettings.ROLLOVER_SOURCE_ID_KEY)));
         Map<String, String> rolloverDate = new HashMap<>(planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE));
-        if (LifecyclePlanner.hasIsolatedShard(planner.getMetadata(), source)) {
-            rolloverDate.put(LifecyclePolicy.UNCONFIRMED_DATE_KEY, "true");
-        }
+        // A primary that was cut off just now still accepts writes, and this node can stop before it learns of that.
+        rolloverDate.put(LifecyclePolicy.UNCONFIRMED_DATE_KEY, "true");
         planner.addChange(new MetadataChange.UpdateSettings(source.indexId(), rolloverDate, List.of()));
     }
 }

@@ -12,6 +12,8 @@ import io.seqstore.node.catalog.template.IndexDefinition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ public final class RolloverService {
 
     /** Covers the detection of an absent primary, and its failover. */
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
+
+    /** How long a rollover waits for its confirmation, which then continues in the background. */
+    private static final Duration MAX_RESPONSE_DELAY = Duration.ofSeconds(1);
 
     private final Catalog catalog;
     private final AdminService admin;
@@ -114,25 +119,43 @@ public final class RolloverService {
             precondition.accept(planner.getMetadata());
             RolloverPlanner.planSwitch(planner, request, source, successorName);
         });
-        Thread.startVirtualThread(() -> confirmRollover(request.groupName, source));
+        CompletableFuture.runAsync(() -> confirmDate(request.groupName, source.indexId()), Thread::startVirtualThread)
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        LOGGER.debug(
+                                "a later lifecycle check confirms the rollover of index [{}]", source.name(), failure);
+                    }
+                })
+                .exceptionally(_ -> null)
+                .completeOnTimeout(null, MAX_RESPONSE_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
         return new Result(source.name(), successorName, true, evaluation.results());
     }
 
-    /** A primary that was cut off just before the switch still accepts writes, so the age of {@code source} must not start yet. */
-    private void confirmRollover(String groupName, IndexMetadata source) {
-        try {
-            if (!catalog.getMetadataAccess().waitForPrimaries(source.getShardIds(), CONFIRMATION_TIMEOUT)) {
-                catalog.commitGroupPlan(
-                        groupName,
-                        /* acceptsDataLoss= */ false,
-                        planner -> RolloverPlanner.planUnconfirmedDate(planner, source.indexId()));
-            }
-        } catch (RuntimeException failure) {
-            LOGGER.warn(
-                    "cannot record that a primary of index [{}] may not know of its rollover: {}",
-                    source.name(),
-                    StoreException.from(failure).getReason());
+    /** Starts the unconfirmed age of an index once its primaries know of any rollover. Blocks. */
+    void confirmDate(@Nullable String groupName, long indexId) {
+        ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
+        IndexMetadata index = metadata.findIndex(indexId);
+        if (index == null
+                || !catalog.getMetadataAccess()
+                        .waitForPrimaries(
+                                LifecyclePlanner.listShardsWithPrimary(metadata, index), CONFIRMATION_TIMEOUT)) {
+            return;
         }
+        catalog.commitGroupPlan(
+                groupName,
+                /* acceptsDataLoss= */ false,
+                planner -> {
+                    // The primaries have not confirmed a rollover that followed the wait.
+                    IndexMetadata current = planner.getMetadata().findIndex(indexId);
+                    if (current != null && getRolloverMillis(current) == getRolloverMillis(index)) {
+                        LifecyclePlanner.planDateConfirmation(planner, indexId);
+                    }
+                });
+    }
+
+    private static long getRolloverMillis(IndexMetadata index) {
+        return index.settings().get(LifecyclePolicy.ROLLOVER_DATE);
     }
 
     /** Blocks. */

@@ -43,6 +43,12 @@ class LifecyclePlannerTest {
         commitTogether(names, name -> catalog.planTransaction(null, planner -> planner.createDataStream(name)));
         commitTogether(names, this::planSuccessor);
         commitTogether(names, this::planSwitch);
+        commitTogether(
+                names,
+                name -> catalog.planTransaction(
+                        name,
+                        planner -> LifecyclePlanner.planDateConfirmation(
+                                planner, getMember(name, 0).indexId())));
         catalog.advanceClock(8 * DAY_MILLIS);
         commitTogether(names, name -> planDeletion(name, getMember(name, 0)));
 
@@ -171,7 +177,7 @@ class LifecyclePlannerTest {
                 .allSatisfy(index -> assertThat(
                                 LifecyclePlanner.selectActions(catalog.getMetadata(), index, catalog.getNowMillis()))
                         .isEmpty());
-        commitTogether(List.of(STREAM), this::planSwitch);
+        switchWriteIndex();
         long indexId = getMember(STREAM, 0).indexId();
         assertThat(selectActions(0)).isEmpty();
 
@@ -205,7 +211,13 @@ class LifecyclePlannerTest {
 
     private void rollOverStream() {
         commitTogether(List.of(STREAM), this::planSuccessor);
+        switchWriteIndex();
+    }
+
+    private void switchWriteIndex() {
+        long indexId = Catalog.findWriteIndex(catalog.getMetadata(), STREAM).indexId();
         commitTogether(List.of(STREAM), this::planSwitch);
+        catalog.commitPlan(STREAM, planner -> LifecyclePlanner.planDateConfirmation(planner, indexId));
     }
 
     private Command planSuccessor(String name) {

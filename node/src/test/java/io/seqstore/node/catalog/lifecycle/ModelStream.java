@@ -219,6 +219,12 @@ final class ModelStream {
 
     /** Returns the previous write index. */
     IndexMetadata rollOverStream() {
+        long indexId = switchWriteIndex().indexId();
+        commitPlan(planner -> LifecyclePlanner.planDateConfirmation(planner, indexId));
+        return getMetadata().getIndex(indexId);
+    }
+
+    private IndexMetadata switchWriteIndex() {
         IndexMetadata source = Catalog.findWriteIndex(getMetadata(), NAME);
         RolloverService.Request request = RolloverService.Request.ofPolicy(NAME, new RolloverConditions(List.of()));
         commitPlan(planner -> RolloverPlanner.planSuccessor(planner, request, source, _ -> true));
@@ -257,14 +263,13 @@ final class ModelStream {
         coordinatorMetadata = getMetadata();
     }
 
-    /** The controllers notice only after the switch that the primaries are cut off. Returns the previous write index. */
+    /** The controllers notice only after the switch that the primaries are cut off, and the node that rolls over stops. Returns the previous write index. */
     IndexMetadata rollOverDuringIsolation() {
         requirePrimaries();
         ClusterMetadata lastKnown = getMetadata();
-        IndexMetadata source = rollOverStream();
+        IndexMetadata source = switchWriteIndex();
         isolatedMetadata = lastKnown;
         catalog.setNodeReachable(false);
-        commitPlan(planner -> RolloverPlanner.planUnconfirmedDate(planner, source.indexId()));
         return source;
     }
 

@@ -2,6 +2,7 @@ package io.seqstore.transport;
 
 import static io.seqstore.common.Release.FEATURE_LEVEL_0_3_0;
 import static io.seqstore.common.Release.FEATURE_LEVEL_0_4_0;
+import static io.seqstore.common.Release.FEATURE_LEVEL_0_5_0;
 
 /**
  * Every message type, with its number and the lowest supported feature level that has it. {@link Transport} serves only these
@@ -84,6 +85,7 @@ public final class MessageTypes {
     public static final int RESTORE_SHARD = declareType(141, FEATURE_LEVEL_0_3_0);
     public static final int VERIFY_REPOSITORY = declareType(142, FEATURE_LEVEL_0_3_0);
     public static final int ARCHIVE_SHARD = declareType(238, FEATURE_LEVEL_0_4_0);
+    public static final int HAS_ARCHIVE_UPLOAD = declareType(143, FEATURE_LEVEL_0_5_0);
     public static final int VERIFY_ARCHIVE = declareType(239, FEATURE_LEVEL_0_4_0);
     public static final int ARCHIVE_SEARCH_TIMES = declareType(240, FEATURE_LEVEL_0_4_0);
     public static final int ARCHIVED_OPERATIONS = declareType(241, FEATURE_LEVEL_0_4_0);

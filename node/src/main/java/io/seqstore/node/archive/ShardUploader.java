@@ -75,6 +75,27 @@ public final class ShardUploader {
                     .thenApply(shard -> new WireWriter()
                             .writeString(Json.MAPPER.valueToTree(shard).toString()));
         });
+        peers.registerHandler(MessageTypes.HAS_ARCHIVE_UPLOAD, request -> {
+            long metadataVersion = request.readVarLong();
+            String snapshotName = request.readString();
+            return controller
+                    .waitForMetadata(metadata -> metadata.getVersion() >= metadataVersion, METADATA_TIMEOUT)
+                    .thenApply(_ -> new WireWriter()
+                            .writeBoolean(runningUploads.keySet().stream()
+                                    .anyMatch(upload -> upload.snapshotName.equals(snapshotName))));
+        });
+    }
+
+    /**
+     * Completes with false only if the node writes no more blobs of {@code snapshotName}.
+     *
+     * @param metadataVersion no longer has the attempt that names {@code snapshotName}
+     */
+    public static CompletableFuture<Boolean> mayStillUpload(
+            Peers peers, String nodeName, long metadataVersion, String snapshotName) {
+        WireWriter request = new WireWriter().writeVarLong(metadataVersion).writeString(snapshotName);
+        return peers.sendRequest(nodeName, Lane.SEARCH, MessageTypes.HAS_ARCHIVE_UPLOAD, request, METADATA_TIMEOUT)
+                .handle((response, failure) -> failure != null || response.readBoolean());
     }
 
     /** @param metadataVersion has the attempt that names {@code snapshotName} */
@@ -150,6 +171,7 @@ public final class ShardUploader {
 
             IndexArchive.Shard shard = blobs.uploadShard(
                     blobId, files, view, copy.historyId(), checkpoint, FeatureLevels.getClusterLevel(metadata));
+            FaultPoints.hit("archive.after_upload");
             // A release that follows this check finds the blobs, and an earlier one may have missed them.
             var _ = getRequest(controller.fetchLatestMetadata().join(), upload);
             return shard;

@@ -188,7 +188,7 @@ final class ArchiveDeletion {
         if (!users.isEmpty()) {
             throw createInUseError("index [" + users.getFirst() + "]; delete that first");
         }
-        Set<String> restoredUuids = RestorePlan.listRestoredUuids(metadata);
+        Set<String> restoredUuids = RestorePlan.listRequiredUuids(metadata);
         Snapshot snapshot = restoredUuids.isEmpty() ? null : archive.findDescription();
         if (snapshot != null && restoredUuids.contains(snapshot.uuid())) {
             throw Repository.createRestoreConflict(name);

@@ -8,8 +8,6 @@ import io.seqstore.common.metadata.ArchiveRequest;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.IndexMetadata;
-import io.seqstore.common.metadata.MetadataChange;
-import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.node.Node;
 import io.seqstore.node.archive.ShardUploader;
 import io.seqstore.node.catalog.Catalog;
@@ -103,7 +101,7 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
                 release -> new Job(
                         release.repositoryName(),
                         "the release of snapshot [" + release.snapshotName() + "]",
-                        () -> applyRelease(release),
+                        createRelease(release)::advanceRelease,
                         _ -> {},
                         MAX_RETRY_DELAY_SECONDS));
         Set<Mount> mounts = isLowest ? listMounts(metadata) : Set.of();
@@ -153,7 +151,7 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
             for (ArchiveRelease release :
                     ArchiveRelease.ENTRIES.getValues(fetchConfirmedMetadata()).values()) {
                 if (release.repositoryName().equals(repositoryName)) {
-                    applyRelease(release);
+                    createRelease(release).advanceRelease();
                 }
             }
         } catch (IOException | StoreException failure) {
@@ -181,19 +179,13 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
                 MAX_RETRY_DELAY_SECONDS);
     }
 
-    /** The files of an unregistered repository stay as they are. */
-    private void applyRelease(ArchiveRelease release) throws IOException {
-        if (RepositoryLocations.ENTRIES.findValue(fetchConfirmedMetadata(), release.repositoryName()) != null) {
-            new ArchiveDeletion(
-                            openRepository(release.repositoryName()),
-                            release.snapshotName(),
-                            this::fetchConfirmedMetadata)
-                    .releaseSnapshot(release);
-        }
-        node.getController()
-                .executeTransaction(List.of(new MetadataChange.DeleteEntry(
-                        ArchiveRelease.ENTRIES.getKind(), release.formatEntryName(), MetadataEntry.ANY_VERSION)))
-                .join();
+    private ReleaseProcedure createRelease(ArchiveRelease release) {
+        return new ReleaseProcedure(
+                this,
+                peers,
+                change ->
+                        node.getController().executeTransaction(List.of(change)).join(),
+                release);
     }
 
     @Override

@@ -238,7 +238,7 @@ public final class Repository {
     private void requireNoRestore(
             String name, @Nullable Closeable snapshotLock, ClusterMetadata metadata, boolean ignoresOtherClusters)
             throws IOException {
-        Set<String> restoredUuids = RestorePlan.listRestoredUuids(metadata);
+        Set<String> restoredUuids = RestorePlan.listRequiredUuids(metadata);
         if (snapshotLock == null
                 || (!restoredUuids.isEmpty()
                         && restoredUuids.contains(readSnapshot(name).uuid()))) {
@@ -335,16 +335,25 @@ public final class Repository {
                         "snapshot [" + snapshot.name() + "] is being deleted");
             }
             try {
-                Snapshot current = readSnapshot(snapshot.name());
-                if (!current.uuid().equals(snapshot.uuid()) || current.outcome().state() != Snapshot.State.SUCCESS) {
-                    throw createMissingError(snapshot.name());
-                }
+                requireSuccess(snapshot);
                 return lock;
             } catch (IOException | RuntimeException failure) {
                 lock.close();
                 throw failure;
             }
         });
+    }
+
+    /** Throws status 404 once a deletion has marked {@code snapshot}. */
+    public void requireSuccess(Snapshot snapshot) throws IOException {
+        Snapshot current = readSnapshot(snapshot.name());
+        if (!current.uuid().equals(snapshot.uuid()) || current.outcome().state() != Snapshot.State.SUCCESS) {
+            throw createMissingError(snapshot.name());
+        }
+    }
+
+    public boolean canLocksExpire() {
+        return store.hasConditionalWrites();
     }
 
     /** Marks {@code snapshot} as in progress. The increments that the caller found under {@code lock} then stay until it ends. */

@@ -7,6 +7,9 @@ import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.tests.injection.Fault;
+import io.seqstore.tests.injection.NodeFaults;
+import io.seqstore.tests.rest.RestChecker;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -195,6 +198,95 @@ class S3RepositoryIT {
             assertThat(source.getClient().get(REPOSITORY + "/first").status()).isEqualTo(404);
             source.getClient().put(REPOSITORY + "/first" + WAIT, null).requireSuccess();
         }
+    }
+
+    /** A pause of over 20 s has the same effect on the lock. */
+    @Test
+    void restoreThatLosesItsLockAtItsStartCompletesOrCreatesNoIndex(@TempDir Path faultDirectory) throws Exception {
+        NodeFaults faults = new NodeFaults(faultDirectory);
+        try (S3Server server = new S3Server(directory);
+                TestCluster source = server.createClusterBuilder(1).start();
+                TestCluster target = server.createClusterBuilder(1)
+                        .withJvmOption(faults.installAgent())
+                        .start()) {
+            JsonClient client = target.getClient();
+            registerRepository(source.getClient(), S3Server.BUCKET).requireSuccess();
+            registerRepository(client, S3Server.BUCKET).requireSuccess();
+            source.getClient().put("/logs/_doc/1", "{}").requireSuccess();
+            source.getClient().put(REPOSITORY + "/first" + WAIT, null).requireSuccess();
+            source.getClient().put(REPOSITORY + "/second" + WAIT, null).requireSuccess();
+            CompletableFuture<JsonResponse> restore;
+
+            try (var _ = faults.stallAtStage("restore.before_pin", "node-1")) {
+                restore = startRestoreWithoutLock(client, server, "first");
+                source.getClient().delete(REPOSITORY + "/first").requireSuccess();
+            }
+            assertThat(restore.join().status()).isEqualTo(404);
+            assertThat(client.get("/logs").status()).isEqualTo(404);
+            assertThat(server.listObjects("cluster one/restores/")).isEmpty();
+
+            try (var _ = faults.stallAtStage("restore.before_indices", "node-1")) {
+                restore = startRestoreWithoutLock(client, server, "second");
+                waitForKey(server, "restores/");
+                assertThat(List.of(source.getClient(), client))
+                        .allSatisfy(deleter -> assertThat(
+                                        deleter.delete(REPOSITORY + "/second").text())
+                                .contains("is being restored"));
+            }
+            restore.join().requireSuccess();
+            client.get("/logs/_doc/1").requireSuccess();
+        }
+    }
+
+    private static CompletableFuture<JsonResponse> startRestoreWithoutLock(
+            JsonClient client, S3Server server, String name) {
+        var restore = CompletableFuture.supplyAsync(
+                () -> client.withTimeout(Duration.ofMinutes(5)).post(REPOSITORY + "/" + name + "/_restore" + WAIT),
+                Thread::startVirtualThread);
+        server.replaceObject(waitForKey(server, "snapshots/" + name + ".lock/"), new byte[] {'x'});
+        return restore;
+    }
+
+    @Test
+    void deletesTheLateBlobOfAnAbandonedUploadWhoseNodeDies(@TempDir Path faultDirectory) throws Exception {
+        NodeFaults faults = new NodeFaults(faultDirectory);
+        try (S3Server server = new S3Server(directory);
+                TestCluster cluster = server.createClusterBuilder(1)
+                        .withSetting("indices.lifecycle.poll_interval", "200ms")
+                        .withJvmOption(faults.installAgent())
+                        .start()) {
+            RestChecker rest = new RestChecker(cluster.getClient());
+            registerRepository(cluster.getClient(), S3Server.BUCKET).requireSuccess();
+            rest.sendRequest("PUT /logs/_doc/1 {}");
+            rest.sendRequest(
+                    "PUT /_ilm/policy/cold {'policy':{'phases':{'cold':{'actions':{'searchable_snapshot':{'snapshot_repository':'remote'}}}}}}");
+            faults.injectFault(new Fault.StallAtStage("archive.after_upload"), "node-1");
+            rest.sendRequest("PUT /logs/_settings {'index.lifecycle.name':'cold'}");
+            Polling.waitUntil(
+                    "the upload has written both blobs",
+                    () -> server.listObjects("cluster one/archives/").size() == 2);
+            String blobKey = waitForKey(server, "archives/");
+            rest.sendRequest("POST /logs/_ilm/remove");
+            Polling.waitUntil(
+                    "the blobs are deleted",
+                    () -> server.listObjects("cluster one/archives/").isEmpty());
+
+            // The last write of the upload arrives.
+            server.replaceObject(blobKey, new byte[] {'x'});
+            cluster.killNodes("node-1");
+            cluster.startNodes("node-1");
+
+            Polling.waitUntil(
+                    "the late blob is deleted",
+                    () -> server.listObjects("cluster one/archives/").isEmpty());
+        }
+    }
+
+    private static String waitForKey(S3Server server, String prefix) {
+        Polling.waitUntil(
+                "a key starts with " + prefix,
+                () -> !server.listObjects("cluster one/" + prefix).isEmpty());
+        return server.listObjects("cluster one/" + prefix).getFirst().key();
     }
 
     @Test

@@ -52,7 +52,7 @@ public record ArchiveRelease(
         return snapshotName + "/" + indexId;
     }
 
-    MetadataChange createChange() {
+    public MetadataChange createChange() {
         return new MetadataChange.PutEntry(
                 ENTRIES.getKind(),
                 formatEntryName(),

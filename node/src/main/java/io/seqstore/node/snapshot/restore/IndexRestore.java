@@ -28,9 +28,10 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
     /**
      * Creates the global state, then the blocked indices, their aliases and data streams. A refusal leaves no new index.
      *
+     * @param preparation precedes the first index
      * @param progressPlanner extends each transaction that creates indices, and learns whether that is the last
      */
-    ClusterMetadata createMetadata(BiConsumer<IndexPlanner, Boolean> progressPlanner) {
+    ClusterMetadata createMetadata(Runnable preparation, BiConsumer<IndexPlanner, Boolean> progressPlanner) {
         catalog.checkPlan(planner -> {
             plan.addChanges(planner, Long.MAX_VALUE);
             plan.requireFeatureLevel(planner.getMetadata());
@@ -40,6 +41,7 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
                     plan.checkGlobalState(current);
                     return changes;
                 }));
+        preparation.run();
         List<Long> createdIds = new ArrayList<>();
         try {
             return createIndices(createdIds, progressPlanner);

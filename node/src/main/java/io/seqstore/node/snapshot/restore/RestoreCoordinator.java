@@ -2,6 +2,7 @@ package io.seqstore.node.snapshot.restore;
 
 import static io.seqstore.node.snapshot.SnapshotService.callRepository;
 
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
@@ -16,6 +17,7 @@ import io.seqstore.node.snapshot.NodeClosure;
 import io.seqstore.node.snapshot.Repository;
 import io.seqstore.node.snapshot.RestorePins;
 import io.seqstore.node.snapshot.ShardTasks;
+import io.seqstore.node.snapshot.Snapshot;
 import io.seqstore.node.snapshot.SnapshotService;
 import io.seqstore.node.snapshot.blob.RepositoryLocations;
 import java.io.Closeable;
@@ -45,6 +47,16 @@ import org.slf4j.LoggerFactory;
 public final class RestoreCoordinator implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RestoreCoordinator.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+
+    /** Another node has adopted a restore without indices, and so deletes its pin. */
+    private static final class TakeoverException extends StoreException {
+        TakeoverException() {
+            super(
+                    503,
+                    "snapshot_restore_exception",
+                    "another node took over the restore while this one was absent; repeat the request");
+        }
+    }
 
     private final Node node;
     private final Catalog catalog;
@@ -124,15 +136,46 @@ public final class RestoreCoordinator implements AutoCloseable {
     }
 
     private ClusterMetadata createMetadata(String id, RestoreEntry entry, IndexRestore restore, RestorePins pins) {
+        boolean canLoseLock = pins.repository().canLocksExpire();
         try {
-            return restore.createMetadata((planner, isComplete) -> planner.addChange(RestoreEntry.ENTRIES.createChange(
-                    planner.getMetadata(), id, new RestoreEntry(entry.request(), node.getName(), !isComplete))));
+            return restore.createMetadata(
+                    () -> {
+                        FaultPoints.hit("restore.before_pin");
+                        if (canLoseLock) {
+                            protectSnapshot(id, entry, restore.plan().snapshot(), pins);
+                        }
+                        FaultPoints.hit("restore.before_indices");
+                    },
+                    (planner, isComplete) -> {
+                        if (canLoseLock && !entry.isProtecting(planner.getMetadata(), id)) {
+                            throw new TakeoverException();
+                        }
+                        planner.addChange(RestoreEntry.ENTRIES.createChange(
+                                planner.getMetadata(),
+                                id,
+                                new RestoreEntry(entry.request(), node.getName(), !isComplete)));
+                    });
         } catch (RuntimeException failure) {
-            if (!isTransient(failure)) {
+            if (!isTransient(failure) || failure instanceof TakeoverException) {
                 endRestore(id, pins);
             }
             throw failure;
         }
+    }
+
+    /**
+     * The lock expires while this node is paused. A deletion marks the description and then looks for entries and pins, and this
+     * writes both and then reads the description, so one sees the other.
+     */
+    private void protectSnapshot(String id, RestoreEntry entry, Snapshot snapshot, RestorePins pins) {
+        createPin(
+                id,
+                pins,
+                metadataAccess.commitChanges(latest -> List.of(RestoreEntry.ENTRIES.createChange(latest, id, entry))));
+        callRepository(() -> {
+            pins.repository().requireSuccess(snapshot);
+            return true;
+        });
     }
 
     /** The entry stays only if a repetition can help, which it cannot with a corrupt snapshot. */

@@ -31,6 +31,12 @@ record RestoreEntry(RestoreRequest request, String coordinatorName, boolean isCr
         return RestorePlan.listRestoredUuids(metadata).contains(request.snapshotUuid());
     }
 
+    /** Returns whether the stored entry {@code id} has kept its pin since this coordinator wrote it. */
+    boolean isProtecting(ClusterMetadata metadata, String id) {
+        RestoreEntry stored = ENTRIES.findValue(metadata, id);
+        return stored != null && (stored.coordinatorName.equals(coordinatorName) || hasIncompleteIndex(metadata));
+    }
+
     /** Makes {@code nodeName} the coordinator. */
     static List<MetadataChange> planAdoption(ClusterMetadata metadata, String id, String nodeName) {
         RestoreEntry entry = ENTRIES.findValue(metadata, id);

@@ -115,6 +115,15 @@ public record RestorePlan(
                 .collect(Collectors.toSet());
     }
 
+    /** As {@link #listRestoredUuids}, and the snapshots whose restore is about to create an index. */
+    public static Set<String> listRequiredUuids(ClusterMetadata metadata) {
+        Set<String> uuids = new HashSet<>(listRestoredUuids(metadata));
+        RestoreEntry.ENTRIES.getValues(metadata).values().stream()
+                .filter(RestoreEntry::isCreating)
+                .forEach(entry -> uuids.add(entry.request().snapshotUuid()));
+        return uuids;
+    }
+
     /** @param source a value of {@link IndexSettings#RESTORE_SOURCE_KEY} */
     private static String parseSnapshotUuid(String source) {
         return source.substring(0, source.indexOf('/'));

@@ -123,10 +123,11 @@ class RepositoryOutageIT {
             ObjIntConsumer<Duration> checkRollover = (timeout, generation) -> {
                 rest.sendRequest("POST /app/_doc?refresh=true {}");
                 Polling.waitUntil(
-                        "generation " + generation + " exists",
+                        "generation " + generation + " is the write index",
                         timeout,
-                        () -> rest.exchangeRequest("GET /app-%06d".formatted(generation))
-                                .isSuccessful());
+                        () -> rest.sendRequest("GET /_alias/app")
+                                .at("/app-%06d/aliases/app/is_write_index".formatted(generation))
+                                .asBoolean());
             };
             checkRollover.accept(Duration.ofMinutes(2), 2);
             store.sendSignal("STOP");

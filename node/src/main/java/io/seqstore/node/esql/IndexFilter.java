@@ -11,8 +11,10 @@ import io.seqstore.search.query.field.TermPatterns;
 import java.math.BigInteger;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.lucene.index.IndexWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +34,16 @@ final class IndexFilter {
     /** @param isExact false if the query can also match rows for which the condition is not true */
     private record Translation(JsonNode query, boolean isExact) {}
 
+    private record Visit(Variable variable, boolean isNegated, int depth) {}
+
     /** All of these match every row that passes the conditions. */
     final ArrayNode queries = NODES.arrayNode();
 
     /** What remains to be evaluated on the matches. */
     final List<Step> remainingFilters = new ArrayList<>();
+
+    /** The visits that reached no leaf. Variables are shared, so the paths to {@link #MAX_DEPTH} can be exponentially many. */
+    private final Set<Visit> leaflessVisits = new HashSet<>();
 
     private int leafCount;
 
@@ -56,7 +63,22 @@ final class IndexFilter {
 
     /** Returns null if the index cannot narrow the rows. */
     private @Nullable Translation translateCondition(Expression condition, boolean isNegated, int depth) {
-        Expression expression = Variable.resolveDefinition(condition);
+        if (!(condition instanceof Variable variable) || variable.definition == null) {
+            return translateExpression(condition, isNegated, depth);
+        }
+        Visit visit = new Visit(variable, isNegated, depth);
+        if (leaflessVisits.contains(visit)) {
+            return null;
+        }
+        int previousLeafCount = leafCount;
+        Translation translation = translateExpression(variable.definition, isNegated, depth);
+        if (leafCount == previousLeafCount) {
+            leaflessVisits.add(visit);
+        }
+        return translation;
+    }
+
+    private @Nullable Translation translateExpression(Expression expression, boolean isNegated, int depth) {
         if (depth > MAX_DEPTH || leafCount >= MAX_LEAF_COUNT) {
             return null;
         }

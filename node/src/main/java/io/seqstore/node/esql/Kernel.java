@@ -46,8 +46,12 @@ interface Kernel {
 
     /** The function receives cells, which can be null or lists. */
     static Kernel ofCells(Function<Object[], @Nullable Object> function) {
-        return (call, page) ->
-                applyToRows(call, page, call.evaluateArguments(page), (cells, _) -> function.apply(cells));
+        return ofCostlyCells((cells, _) -> function.apply(cells));
+    }
+
+    /** As {@link #ofCells}, for a function that reports its own heap and time. */
+    static Kernel ofCostlyCells(RowFunction function) {
+        return (call, page) -> applyToRows(call, page, call.evaluateArguments(page), function);
     }
 
     private static CellBlock applyToRows(Call call, Page page, CellBlock[] blocks, RowFunction function) {

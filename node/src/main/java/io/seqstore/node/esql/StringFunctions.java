@@ -2,6 +2,7 @@ package io.seqstore.node.esql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.seqstore.common.LetterCase;
 import io.seqstore.common.Wildcards;
 import io.seqstore.node.ingest.BoundedRegex;
 import java.text.BreakIterator;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
-import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -58,8 +58,8 @@ final class StringFunctions {
                                 .bindValues(
                                         DataType.BOOLEAN,
                                         values -> test.test((String) values[0], (String) values[1]))));
-        binders.put("to_lower", invocation -> bindCaseChange(invocation, String::toLowerCase));
-        binders.put("to_upper", invocation -> bindCaseChange(invocation, String::toUpperCase));
+        binders.put("to_lower", invocation -> bindCaseChange(invocation, /* isUpperCase= */ false));
+        binders.put("to_upper", invocation -> bindCaseChange(invocation, /* isUpperCase= */ true));
         binders.put(
                 "length",
                 invocation -> invocation
@@ -125,14 +125,16 @@ final class StringFunctions {
         binders.put("replace", StringFunctions::bindReplacement);
     }
 
-    private static Expression bindCaseChange(Invocation invocation, BiFunction<String, Locale, String> function) {
+    private static Expression bindCaseChange(Invocation invocation, boolean isUpperCase) {
         Locale locale = invocation.environment().locale();
         return invocation
                 .castEach(1, STRING)
                 .bind(
                         STRING,
-                        Kernel.ofCells(cells -> Cells.listValues(cells[0]).stream()
-                                .map(text -> function.apply((String) text, locale))
+                        Kernel.ofCostlyCells((cells, evaluation) -> Cells.listValues(cells[0]).stream()
+                                .map(text -> isUpperCase
+                                        ? LetterCase.toUpperCase((String) text, locale)
+                                        : LetterCase.toLowerCase((String) text, locale, evaluation::checkActive))
                                 .toList()));
     }
 

@@ -229,6 +229,7 @@ public final class BoundedRegex {
 
     /** The searches of one call, with a shared stack and deadline. It belongs to the thread that creates it. */
     private static final class Attempt {
+        private final MatchWatchdog watchdog = MatchWatchdog.getForCurrentThread();
         private final BacktrackingStack stack;
         private final long deadlineNanos;
 
@@ -244,11 +245,16 @@ public final class BoundedRegex {
             }
             matcher.setTimeout(remainingNanos);
             stack.attachTo(matcher);
-            int result = matcher.search(start, end, Option.DEFAULT);
-            if (result == Matcher.INTERRUPTED) {
-                throw new AttemptTimeoutException();
+            watchdog.startWatching(matcher, deadlineNanos);
+            try {
+                int result = matcher.search(start, end, Option.DEFAULT);
+                if (result == Matcher.INTERRUPTED) {
+                    throw new AttemptTimeoutException();
+                }
+                return result != Matcher.FAILED;
+            } finally {
+                watchdog.stopWatching();
             }
-            return result != Matcher.FAILED;
         }
     }
 

@@ -2,6 +2,7 @@ package io.seqstore.node.ingest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.seqstore.common.LetterCase;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.search.mapping.IpAddresses;
@@ -45,7 +46,7 @@ final class Conversions {
             case "long" -> NODES.numberNode(isHexadecimal(text) ? Long.decode(text) : Long.valueOf(text));
             case "float" -> requireFinite(NODES.numberNode(Float.parseFloat(text)));
             case "double" -> requireFinite(NODES.numberNode(Double.parseDouble(text)));
-            case "boolean" -> NODES.booleanNode(Quantities.parseBoolean(text.toLowerCase(Locale.ROOT)));
+            case "boolean" -> NODES.booleanNode(Quantities.parseBoolean(LetterCase.toLowerCase(text, Locale.ROOT)));
             case "ip" -> {
                 var _ = IpAddresses.encodeAddress(text);
                 yield NODES.textNode(text);

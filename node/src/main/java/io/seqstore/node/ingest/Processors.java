@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.Json;
+import io.seqstore.common.LetterCase;
 import io.seqstore.common.StoreException;
 import io.seqstore.node.catalog.template.IndexDefinition;
 import io.seqstore.node.ingest.script.Script;
@@ -41,8 +42,8 @@ final class Processors {
             case "remove" -> compileRemove(options);
             case "rename" -> compileRename(options);
             case "convert" -> compileConvert(options);
-            case "lowercase" -> compileTextMapping(options, text -> text.toLowerCase(Locale.ROOT));
-            case "uppercase" -> compileTextMapping(options, text -> text.toUpperCase(Locale.ROOT));
+            case "lowercase" -> compileTextMapping(options, text -> LetterCase.toLowerCase(text, Locale.ROOT));
+            case "uppercase" -> compileTextMapping(options, text -> LetterCase.toUpperCase(text, Locale.ROOT));
             case "trim" -> compileTextMapping(options, String::trim);
             case "date" -> compileReader(options, new DateParser(options)::convertDate);
             case "json" -> compileJson(options);

@@ -17,6 +17,7 @@ import static io.seqstore.node.ingest.script.Values.toText;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.LetterCase;
 import io.seqstore.common.Wildcards;
 import io.seqstore.search.mapping.IpAddresses;
 import java.util.ArrayList;
@@ -115,8 +116,8 @@ final class Methods {
 
     private static void addTextMethods() {
         addTextMethod("length/0", (text, _) -> text.length());
-        addTextMethod("toLowerCase/0", (text, _) -> text.toLowerCase(Locale.ROOT));
-        addTextMethod("toUpperCase/0", (text, _) -> text.toUpperCase(Locale.ROOT));
+        addTextMethod("toLowerCase/0", (text, _) -> LetterCase.toLowerCase(text, Locale.ROOT));
+        addTextMethod("toUpperCase/0", (text, _) -> LetterCase.toUpperCase(text, Locale.ROOT));
         addTextMethod("trim/0", (text, _) -> text.trim());
         addTextMethod("startsWith/1", (text, arguments) -> text.startsWith(requireText(arguments[1])));
         addTextMethod("endsWith/1", (text, arguments) -> text.endsWith(requireText(arguments[1])));

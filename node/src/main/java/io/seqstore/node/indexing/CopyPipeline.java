@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -63,6 +64,7 @@ final class CopyPipeline implements DerivedData {
     private final HistorySource source;
     private final IndexingPipeline pipeline;
     private final IndexLifecycle lifecycle;
+    private final AnalysisIsolation isolation;
     private final CopyWorker worker;
     private final TaskCounters counters = new TaskCounters();
     private final AtomicBoolean planRequested = new AtomicBoolean();
@@ -89,7 +91,9 @@ final class CopyPipeline implements DerivedData {
         // Each release deletes the directory of another format and rebuilds, so none opens files that it cannot read.
         lifecycle = new IndexLifecycle(
                 directory.resolveSibling(directory.getFileName() + "-v" + SegmentData.FORMAT_VERSION), source);
-        worker = new CopyWorker(directory, source, lifecycle, pipeline.pool, pipeline.exchange);
+        isolation = new AnalysisIsolation(
+                () -> lifecycle.findOpenIndex() == null || pipeline.isBlockingAnotherTask(), System::nanoTime);
+        worker = new CopyWorker(directory, source, lifecycle, pipeline.pool, pipeline.exchange, isolation);
         long maxDelayNanos = pipeline.settings.maxDelay().toNanos();
         long firstDelayNanos = (long) (ThreadLocalRandom.current().nextDouble(0.5, 1) * (double) maxDelayNanos);
         planner = new IndexingPlanner(maxDelayNanos, firstDelayNanos);
@@ -370,11 +374,33 @@ final class CopyPipeline implements DerivedData {
 
     private void startTask(Task task, @Nullable OpenIndex opened) {
         IOSupplier<Runnable> work = opened == null ? this::loadIndex : prepareWork(task, opened.index());
-        pipeline.slots.acquireThread(task.getPriority());
-        pipeline.pool.getExecutor(task).execute(() -> {
+        if (!task.analyzesDocuments()) {
+            submitTask(task, opened, work, pipeline.pool.getExecutor(task), task.getPriority());
+        } else if (isolation.isActive()) {
+            // It takes none of the slots of merges and recoveries.
+            submitTask(
+                    task,
+                    opened,
+                    isolation.prepareIsolatedWork(work),
+                    pipeline.pool.getIsolatedExecutor(),
+                    Priority.BACKGROUND);
+        } else {
+            submitTask(
+                    task,
+                    opened,
+                    () -> isolation.callOnSharedThread(work),
+                    pipeline.pool.getExecutor(task),
+                    task.getPriority());
+        }
+    }
+
+    private void submitTask(
+            Task task, @Nullable OpenIndex opened, IOSupplier<Runnable> work, Executor executor, Priority priority) {
+        pipeline.slots.acquireThread(priority);
+        executor.execute(() -> {
             Runnable event = runWork(task, opened, work);
             postEvent(() -> {
-                pipeline.slots.releaseThread(task.getPriority());
+                pipeline.slots.releaseThread(priority);
                 if (opened != null) {
                     pipeline.metrics.recordWork(
                             opened.index().pollWork(), copyRole.role().sourceNode() != null);
@@ -386,7 +412,7 @@ final class CopyPipeline implements DerivedData {
 
     /** Returns the blocking part of a task, which returns the event that reports its result. */
     private IOSupplier<Runnable> prepareWork(Task task, ShardIndex index) {
-        List<Peer> replicas = status.searchReady ? copyRole.replicas() : List.of();
+        List<Peer> replicas = status.searchReady && !isolation.isActive() ? copyRole.replicas() : List.of();
         return switch (task) {
             case Task.Open _ -> throw new IllegalStateException("the index of shard " + shardId + " is open");
             case Task.Append append ->
@@ -441,7 +467,7 @@ final class CopyPipeline implements DerivedData {
                 pipeline.pool,
                 new IndexResources(
                         pipeline.settings.bufferBytes(),
-                        pipeline.pool.getExecutor(Priority.REQUESTED),
+                        isolation.createHelperExecutor(pipeline.pool.getExecutor(Priority.REQUESTED)),
                         pipeline.tails::addRetainedBytes,
                         pipeline.buildMemory,
                         pipeline.diskBudget,

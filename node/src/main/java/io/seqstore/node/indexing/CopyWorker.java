@@ -33,6 +33,7 @@ final class CopyWorker {
     private final IndexLifecycle lifecycle;
     private final IndexingPool pool;
     private final SegmentExchange exchange;
+    private final AnalysisIsolation isolation;
     private final FieldScanner scanner;
 
     CopyWorker(
@@ -40,7 +41,9 @@ final class CopyWorker {
             HistorySource source,
             IndexLifecycle lifecycle,
             IndexingPool pool,
-            SegmentExchange exchange) {
+            SegmentExchange exchange,
+            AnalysisIsolation isolation) {
+        this.isolation = isolation;
         this.legacyDirectory = legacyDirectory;
         this.source = source;
         this.lifecycle = lifecycle;
@@ -76,7 +79,7 @@ final class CopyWorker {
         return index.getSharing().importSegments(listing, (file, target) -> exchange.fetchFile(peer, file, target));
     }
 
-    /** Builds segments for the primary. Throws a status 503 error if this copy lacks the operations. */
+    /** Builds segments for the primary. Throws a status 503 error if this copy lacks the operations, or if their analysis is slow. */
     IndexedRange buildPart(RangeRequest range) {
         ShardIndex index = getOpenIndex().index();
         try (HistoryLease _ = history.acquireLease(range.firstSeqNo() - 1)) {
@@ -87,7 +90,8 @@ final class CopyWorker {
             return CompletableFuture.supplyAsync(
                             () -> {
                                 try {
-                                    return index.getSharing().buildRange(range);
+                                    return isolation.callOnSharedThread(
+                                            () -> index.getSharing().buildRange(range));
                                 } catch (IOException e) {
                                     throw new UncheckedIOException(e);
                                 }
@@ -97,11 +101,11 @@ final class CopyWorker {
         }
     }
 
-    /** Returns the proposals of the stable operations that are not indexed, or not under a type. */
+    /** Returns the proposals of the stable operations that are not indexed, or not under a type. Slow analysis fails it with status 503. */
     List<FieldProposal> scanFields() {
         OpenIndex current = lifecycle.findOpenIndex();
         try (SearchView view = current == null ? null : current.index().acquireView()) {
-            return scanner.scanOperations(view, history.getStableCheckpoint());
+            return isolation.callWithinBudget(() -> scanner.scanOperations(view, history.getStableCheckpoint()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

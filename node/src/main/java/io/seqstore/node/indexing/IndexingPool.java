@@ -40,6 +40,10 @@ final class IndexingPool implements AutoCloseable {
     /** Merges are long, and have their own threads for the same reason. The pipeline limits how many run. */
     private final ExecutorService mergeExecutor = Executors.newCachedThreadPool(createThreadFactory("indexing-merge-"));
 
+    /** See {@link AnalysisIsolation}. */
+    private final ExecutorService isolatedExecutor =
+            Executors.newSingleThreadExecutor(createThreadFactory("indexing-isolated-"));
+
     /** For tasks that mostly wait for the disk, and so would leave an indexing thread idle. */
     private final ExecutorService fileExecutor;
 
@@ -97,6 +101,10 @@ final class IndexingPool implements AutoCloseable {
         return action -> submitAction(0, action);
     }
 
+    Executor getIsolatedExecutor() {
+        return isolatedExecutor;
+    }
+
     Executor getViewExecutor() {
         return viewExecutor;
     }
@@ -123,7 +131,14 @@ final class IndexingPool implements AutoCloseable {
     /** Does not wait: the running tasks belong to closed indices, which refuse further changes. */
     @Override
     public void close() {
-        List.of(buildExecutor, tailExecutor, mergeExecutor, fileExecutor, viewExecutor, transferExecutor)
+        List.of(
+                        buildExecutor,
+                        tailExecutor,
+                        mergeExecutor,
+                        isolatedExecutor,
+                        fileExecutor,
+                        viewExecutor,
+                        transferExecutor)
                 .forEach(ExecutorService::shutdown);
     }
 

@@ -25,7 +25,7 @@ public final class BuildMemory {
         return () -> freeUnits.release(unitCount);
     }
 
-    int getWaitingThreadCount() {
+    public int getWaitingThreadCount() {
         return freeUnits.getQueueLength();
     }
 }

@@ -3,7 +3,9 @@ package io.seqstore.search.mapping;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import io.seqstore.common.Cancellation;
 import io.seqstore.search.json.JsonFields;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A regular expression for analysis. RE2 finds one match in linear time, and a scan for all matches stops after a fixed
@@ -109,6 +111,7 @@ public final class LinearPattern {
                 break;
             }
         }
+        scan.reportWork();
         return output.append(text, copiedOffset, text.length()).toString();
     }
 
@@ -120,20 +123,51 @@ public final class LinearPattern {
         return new Scan(pattern, text);
     }
 
-    /** The matches in one text. It is also the matcher's input, in order to count the reads. */
+    /** The matches in one text. It is also the matcher's input, in order to count the reads and to report its work. */
     static final class Scan implements CharSequence {
+        /** A step is one instruction on one character. Each read takes at most one per instruction of the program. */
+        private static final int STEPS_PER_REPORT = 1 << 16;
+
+        /** A longer time includes a pause of the thread. */
+        private static final long MAX_NANOS_PER_STEP = 32;
+
+        private final @Nullable AnalysisBudget budget = AnalysisBudget.findCurrent();
+        private final int programSize;
         private final String text;
         private final Matcher matcher;
         private long remainingReads;
+        private int unreportedStepCount;
+        private int maxReadIndex = -1;
+        private int reportedIndex = -1;
+        private long reportNanos = budget == null ? 0 : System.nanoTime();
 
         private Scan(Pattern pattern, String text) {
             this.text = text;
+            programSize = pattern.programSize();
             remainingReads = MAX_READS_PER_CHARACTER * (text.length() + 256L);
             matcher = pattern.matcher(this);
         }
 
         boolean findNext() {
-            return remainingReads > 0 && matcher.find();
+            if (remainingReads > 0 && matcher.find()) {
+                return true;
+            }
+            reportWork();
+            return false;
+        }
+
+        /** Throws if the search or the indexing task must stop. */
+        private void reportWork() {
+            int stepCount = unreportedStepCount;
+            unreportedStepCount = 0;
+            Cancellation.recordWork(stepCount);
+            if (budget != null) {
+                long nowNanos = System.nanoTime();
+                budget.recordMatching(
+                        Math.min(nowNanos - reportNanos, MAX_NANOS_PER_STEP * stepCount), maxReadIndex - reportedIndex);
+                reportNanos = nowNanos;
+                reportedIndex = maxReadIndex;
+            }
         }
 
         /** Returns -1 for a group that is not part of the match. */
@@ -153,6 +187,11 @@ public final class LinearPattern {
         @Override
         public char charAt(int index) {
             remainingReads--;
+            maxReadIndex = Math.max(maxReadIndex, index);
+            unreportedStepCount += programSize;
+            if (unreportedStepCount >= STEPS_PER_REPORT) {
+                reportWork();
+            }
             return text.charAt(index);
         }
 

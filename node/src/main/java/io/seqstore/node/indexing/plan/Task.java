@@ -57,6 +57,14 @@ public sealed interface Task {
         };
     }
 
+    /** Returns whether the task can analyze documents. An import does so for the tail beyond its segments. */
+    default boolean analyzesDocuments() {
+        return switch (this) {
+            case Append _, Seal _, SealTail _, Import _, Reindex _ -> true;
+            case Open _, Merge _, ForceMerge _, Commit _ -> false;
+        };
+    }
+
     /** Returns the priority with which the task takes an indexing thread, if it takes one. */
     default Priority getPriority() {
         return switch (this) {

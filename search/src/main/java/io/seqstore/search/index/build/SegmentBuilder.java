@@ -130,6 +130,11 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
         }
     }
 
+    /** Returns whether another builder waits until that of the calling thread no longer exceeds its limit. */
+    public static boolean isBlockingAnotherBuilder() {
+        return LARGE_DOCUMENT_LOCK.isHeldByCurrentThread() && LARGE_DOCUMENT_LOCK.hasQueuedThreads();
+    }
+
     private static void acquireLock() {
         if (!LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
             LARGE_DOCUMENT_LOCK.lock();

@@ -1,9 +1,12 @@
 package io.seqstore.search.mapping;
 
+import com.carrotsearch.hppc.IntHashSet;
 import io.seqstore.search.json.JsonFields;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.Tokenizer;
@@ -26,6 +29,26 @@ final class Tokenizers {
     private static final int MAX_GRAM_LENGTH = 64;
     private static final int MAX_GRAM_DIFFERENCE = 7;
 
+    private static final Map<String, IntPredicate> CHARACTER_CLASSES = Map.of(
+            "letter", Character::isLetter,
+            "digit", Character::isDigit,
+            "whitespace", Character::isWhitespace,
+            "punctuation",
+                    createCategoryPredicate(
+                            Character.START_PUNCTUATION,
+                            Character.END_PUNCTUATION,
+                            Character.OTHER_PUNCTUATION,
+                            Character.CONNECTOR_PUNCTUATION,
+                            Character.DASH_PUNCTUATION,
+                            Character.INITIAL_QUOTE_PUNCTUATION,
+                            Character.FINAL_QUOTE_PUNCTUATION),
+            "symbol",
+                    createCategoryPredicate(
+                            Character.CURRENCY_SYMBOL,
+                            Character.MATH_SYMBOL,
+                            Character.OTHER_SYMBOL,
+                            Character.MODIFIER_SYMBOL));
+
     private Tokenizers() {}
 
     static Supplier<Tokenizer> parseTokenizer(JsonFields parameters) {
@@ -45,7 +68,7 @@ final class Tokenizers {
     private static Supplier<Tokenizer> parseWordTokenizer(String type, JsonFields parameters) {
         int maxLength = parameters.getInt("max_token_length", 255, 1);
         IntPredicate separators = type.equals("char_group")
-                ? parseCharacters(AnalysisSettings.parseList(parameters.requireString("tokenize_on_chars")))
+                ? parseCharacters(AnalysisSettings.parseList(parameters.requireString("tokenize_on_chars")), "")
                 : _ -> false;
         return () -> switch (type) {
             case "standard" -> {
@@ -84,8 +107,8 @@ final class Tokenizers {
         List<String> classes = AnalysisSettings.parseList(parameters.getString("token_chars", ""));
         String custom = classes.contains("custom") ? parameters.requireString("custom_token_chars") : "";
         IntPredicate characters = parseCharacters(
-                        classes.stream().filter(name -> !name.equals("custom")).toList())
-                .or(character -> classes.isEmpty() || custom.indexOf(character) >= 0);
+                        classes.stream().filter(name -> !name.equals("custom")).toList(), custom)
+                .or(_ -> classes.isEmpty());
         return () -> isEdge
                 ? new EdgeNGramTokenizer(minimum, maximum) {
                     @Override
@@ -101,34 +124,19 @@ final class Tokenizers {
                 };
     }
 
-    /** An element is the name of a character class, or one character. */
-    private static IntPredicate parseCharacters(List<String> elements) {
-        return elements.stream()
-                .<IntPredicate>map(element -> switch (element) {
-                    case "letter" -> Character::isLetter;
-                    case "digit" -> Character::isDigit;
-                    case "whitespace" -> Character::isWhitespace;
-                    case "punctuation" ->
-                        createCategoryPredicate(
-                                Character.START_PUNCTUATION,
-                                Character.END_PUNCTUATION,
-                                Character.OTHER_PUNCTUATION,
-                                Character.CONNECTOR_PUNCTUATION,
-                                Character.DASH_PUNCTUATION,
-                                Character.INITIAL_QUOTE_PUNCTUATION,
-                                Character.FINAL_QUOTE_PUNCTUATION);
-                    case "symbol" ->
-                        createCategoryPredicate(
-                                Character.CURRENCY_SYMBOL,
-                                Character.MATH_SYMBOL,
-                                Character.OTHER_SYMBOL,
-                                Character.MODIFIER_SYMBOL);
-                    default -> {
-                        char expected = parseCharacter(element);
-                        yield character -> character == expected;
-                    }
-                })
-                .reduce(_ -> false, IntPredicate::or);
+    /** An element is the name of a character class, or one character. The test of a character takes constant time. */
+    private static IntPredicate parseCharacters(List<String> elements, String customCharacters) {
+        IntHashSet characters = IntHashSet.from(customCharacters.codePoints().toArray());
+        IntPredicate predicate = characters::contains;
+        for (String element : new LinkedHashSet<>(elements)) {
+            IntPredicate characterClass = CHARACTER_CLASSES.get(element);
+            if (characterClass == null) {
+                characters.add(parseCharacter(element));
+            } else {
+                predicate = characterClass.or(predicate);
+            }
+        }
+        return predicate;
     }
 
     private static IntPredicate createCategoryPredicate(int... categories) {

@@ -25,7 +25,8 @@ import org.apache.lucene.index.LeafReaderContext;
 
 /**
  * The {@code auto_date_histogram} aggregation. Its unit is the finest one that covers all matches with few enough buckets.
- * Each segment is counted in the unit for its own matches, which is never coarser, and those buckets are combined while rendering.
+ * Each segment is counted in the unit for the matches up to and including its own, which is never coarser and bounds the keys of
+ * each unit. Those buckets are combined while rendering.
  */
 final class AutoDateHistogramAggregation implements Aggregation {
     static final String TYPE = "auto_date_histogram";
@@ -114,6 +115,9 @@ final class AutoDateHistogramAggregation implements Aggregation {
         /** By segment ordinal, the aggregator that needs the segment in the current pass. */
         private final Map<Integer, Aggregator> aggregatorsBySegment = new HashMap<>();
 
+        /** Of the matches in all segments so far. */
+        private final LongSummaryStatistics range = new LongSummaryStatistics();
+
         private boolean isFirstPass = true;
 
         SegmentAggregator(AggregationContext context) throws IOException {
@@ -161,13 +165,13 @@ final class AutoDateHistogramAggregation implements Aggregation {
         }
 
         private void assignAggregator(SegmentMatches matches) throws IOException {
-            LongSummaryStatistics range = new LongSummaryStatistics();
+            long previousCount = range.getCount();
             matches.forEachBatch(batch -> {
                 for (int index = column.readValues(batch) - 1; index >= 0; index--) {
                     range.accept(column.values[index]);
                 }
             });
-            if (range.getCount() == 0) {
+            if (range.getCount() == previousCount) {
                 return;
             }
             ValueType type = source.getType();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.cli.console.ConnectionOptions;
 import io.seqstore.cli.console.PollingClient;
 import io.seqstore.cli.console.Terminal;
+import io.seqstore.client.ResponseException;
 import io.seqstore.client.RestClient;
 import io.seqstore.common.Json;
 import java.io.IOException;
@@ -108,7 +109,24 @@ final class SearchCommand implements Callable<Integer> {
                 return;
             }
             body.set("cursor", page.required("cursor"));
-            page = poller.retryPoll(client -> requestPage(client, path, body));
+            page = poller.retryPoll(client -> requestTailPage(client, path, body));
+        }
+    }
+
+    /** A page of long lines can exceed the server's search memory. So a 429 reduces the size in {@code body}, and a success raises it. */
+    private static JsonNode requestTailPage(RestClient client, String path, ObjectNode body) throws IOException {
+        while (true) {
+            int pageSize = body.required("size").asInt();
+            try {
+                JsonNode page = requestPage(client, path, body);
+                body.put("size", Math.min(PAGE_SIZE, 2 * pageSize));
+                return page;
+            } catch (ResponseException failure) {
+                if (failure.getStatus() != 429 || pageSize == 1) {
+                    throw failure;
+                }
+                body.put("size", Math.ceilDiv(pageSize, 4));
+            }
         }
     }
 

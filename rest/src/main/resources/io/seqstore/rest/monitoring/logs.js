@@ -6,6 +6,7 @@ import { createElement, fetchJson, fetchResponse, formatNumber, getElement, keep
 /** @typedef {{key: number, doc_count: number}} Bucket */
 
 const LINE_COUNT = 200;
+const FOLLOWED_PAGE_SIZE = 1000;
 const MAX_FOLLOWED_LINE_COUNT = 2000;
 const CONTEXT_LINE_COUNT = 10;
 const TIED_LINES_PER_REQUEST = 1000;
@@ -185,12 +186,16 @@ async function followLines(search) {
   const body = { query: createQuery(search), time_field: search.time_field, fields: [search.time_field], size: LINE_COUNT };
   let page = { hits: [] };
   let lineCount = 0;
+  let pageSize = FOLLOWED_PAGE_SIZE;
   while (search === currentSearch) {
     let failure = "";
     try {
-      const request = page.cursor ? { ...body, size: 1000, wait: "5s", cursor: page.cursor } : body;
+      const request = page.cursor ? { ...body, size: pageSize, wait: "5s", cursor: page.cursor } : body;
       page = await fetchJson(path, REQUEST_TIMEOUT_MILLIS, request, keepNumberText);
+      pageSize = Math.min(FOLLOWED_PAGE_SIZE, 2 * pageSize);
     } catch (error) {
+      // A page of long lines can exceed the search memory or the timeout.
+      pageSize = Math.ceil(pageSize / 4);
       failure = error.message;
       page = { hits: [], cursor: page.cursor };
     }

@@ -130,13 +130,16 @@ final class FieldEntries {
         List<MetadataChange> changes = new ArrayList<>();
         DynamicFields shared = setName == null ? DynamicFields.EMPTY : readFieldSet(metadata, setName);
         if (setName != null) {
-            changes.add(new MetadataChange.RequireEntry(
-                    FIELD_SETS.getKind(), setName, FIELD_SETS.getVersion(metadata, setName)));
+            changes.add(createSetCondition(metadata, setName));
         } else if (fields.getFields().size() > addedLimit) {
             FieldSet set = new FieldSet(encodeFields(fields));
             shared = fields;
             setName = UUID.nameUUIDFromBytes(set.fields).toString();
-            changes.add(FIELD_SETS.createChange(metadata, setName, set));
+            // Rewriting a set would fail the condition of another index in the same transaction.
+            changes.add(
+                    FIELD_SETS.findValue(metadata, setName) == null
+                            ? FIELD_SETS.createChange(metadata, setName, set)
+                            : createSetCondition(metadata, setName));
         }
         if (!Objects.equals(setName, currentSet)) {
             changes.add(new MetadataChange.PutEntry(GUARD_KIND, GUARD_NAME, "{}", MetadataEntry.ANY_VERSION));
@@ -175,6 +178,10 @@ final class FieldEntries {
             unusedSets.forEach(name -> changes.add(FIELD_SETS.createChange(metadata, name, null)));
         }
         return changes;
+    }
+
+    private static MetadataChange createSetCondition(ClusterMetadata metadata, String setName) {
+        return new MetadataChange.RequireEntry(FIELD_SETS.getKind(), setName, FIELD_SETS.getVersion(metadata, setName));
     }
 
     private static IndexEntry createEntry(DynamicFields fields, @Nullable String setName, DynamicFields shared) {

@@ -35,9 +35,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -352,10 +354,15 @@ public final class IndexEndpoints {
             indices.forEach(index -> shardIds.addAll(index.getShardIds()));
             List<MetadataChange> changes = new ArrayList<>();
             WireWriter encoded = new WireWriter();
+            Set<MetadataChange> entryWrites = new HashSet<>();
             String lastMappingJson = "";
             long repeatedBytes = 0;
             for (IndexMetadata index : indices) {
                 for (MetadataChange change : planner.apply(metadata, index)) {
+                    // Indices can share a new entry, whose second creation would conflict with the first.
+                    if (change instanceof MetadataChange.PutEntry && !entryWrites.add(change)) {
+                        continue;
+                    }
                     if (change instanceof MetadataChange.PutMapping put) {
                         if (put.mappingJson().equals(lastMappingJson)) {
                             change = put.withMappingJson("");

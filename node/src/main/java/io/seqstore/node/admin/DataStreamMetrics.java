@@ -3,16 +3,21 @@ package io.seqstore.node.admin;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.catalog.name.IndexNames;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** This node's part of the {@link Usage} of each data stream. They are gauges, because a part moves with its primary. */
 final class DataStreamMetrics {
@@ -36,6 +41,11 @@ final class DataStreamMetrics {
             }
         }
         return List.of(
+                createGauge(
+                        "coverage_ratio",
+                        "Share of the shards that are this node's primaries. A sum over the nodes has each shard once only if this sum is 1",
+                        computeCoverages(metadata, usages.keySet(), copies),
+                        Double::doubleValue),
                 createGauge("documents", "Live documents in this node's primaries", usages, Usage::documentCount),
                 createGauge(
                         "received_documents",
@@ -55,9 +65,42 @@ final class DataStreamMetrics {
                         usage -> usage.searchCpuNanos() / 1e9));
     }
 
+    private static Map<String, Double> computeCoverages(
+            ClusterMetadata metadata, Set<String> streamNames, List<CopyStatistics> copies) {
+        Set<ShardId> primaryIds = copies.stream()
+                .filter(copy -> copy.status().primary())
+                .map(copy -> copy.status().shardId())
+                .collect(Collectors.toSet());
+        Map<String, List<ShardId>> shardIdsByStream = new HashMap<>();
+        streamNames.forEach(name -> shardIdsByStream.put(name, new ArrayList<>()));
+        for (IndexMetadata index : metadata.getIndices()) {
+            // An archived index has no primaries, and a shard that never had one has no documents.
+            List<ShardId> shardIds = index.name().startsWith(IndexNames.BACKING_INDEX_PREFIX)
+                            && index.settings().getArchive() == null
+                    ? shardIdsByStream.get(IndexNames.getResourceName(index.name()))
+                    : null;
+            if (shardIds != null) {
+                metadata.getShards(index).stream()
+                        .filter(shard -> shard.primaryTerm() > 0)
+                        .map(ShardMetadata::shardId)
+                        .forEach(shardIds::add);
+            }
+        }
+        Map<String, Double> coverages = new HashMap<>();
+        shardIdsByStream.forEach((name, shardIds) -> {
+            shardIds.sort(Comparator.comparingLong(ShardId::indexId).thenComparingInt(ShardId::shardNumber));
+            Map<ShardId, Double> weights = ShardCoverage.computeWeights(shardIds);
+            weights.keySet().retainAll(primaryIds);
+            coverages.put(
+                    name,
+                    weights.values().stream().mapToDouble(Double::doubleValue).sum());
+        });
+        return coverages;
+    }
+
     /** An unknown value is NaN, which a sum over the nodes keeps. */
-    private static GaugeSnapshot createGauge(
-            String name, String help, Map<String, Usage> usages, ToDoubleFunction<Usage> measure) {
+    private static <T> GaugeSnapshot createGauge(
+            String name, String help, Map<String, T> usages, ToDoubleFunction<T> measure) {
         GaugeSnapshot.Builder gauge =
                 GaugeSnapshot.builder().name("seqstore_data_stream_" + name).help(help);
         usages.forEach((streamName, usage) -> {

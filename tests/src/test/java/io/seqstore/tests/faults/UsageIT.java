@@ -11,10 +11,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The usage of a data stream equals what its client has stored, whatever happens to the copies. */
 class UsageIT {
+    private static final String COVERAGE = "coverage_ratio";
     private static final String STREAM = "logs-billed-default";
     private static final String[] NODES = {"node-1", "node-2", "node-3"};
 
@@ -45,11 +47,17 @@ class UsageIT {
                     },
                     Thread::startVirtualThread);
             Polling.waitUntil("documents are stored", () -> documentCount.get() > 2_000 || writer.isDone());
+            String[] survivors =
+                    Stream.of(NODES).filter(name -> !name.equals(failedNode)).toArray(String[]::new);
+            double failedCoverage = sumGauge(cluster, COVERAGE, failedNode);
             cluster.killNodes(failedNode);
             long countAtFailure = documentCount.get();
             Polling.waitUntil("writes continue", () -> documentCount.get() > countAtFailure + 2_000 || writer.isDone());
             isStopped.set(true);
             writer.join();
+            Polling.waitUntil("the survivors report each shard", () -> sumGauge(cluster, COVERAGE, survivors) == 1);
+            // A sum with the last scrape of the failed node would count its shards twice.
+            assertThat(failedCoverage).isPositive();
             cluster.startNodes(failedNode);
             cluster.waitForGreen();
             checkUsage(cluster, documentCount.get());
@@ -120,15 +128,18 @@ class UsageIT {
             assertThat(usage.path("received_documents").asLong()).isEqualTo(documentCount.get());
             assertThat(usage.path("received_bytes").asLong()).isEqualTo(sourceBytes.get());
         }
-        Polling.waitUntil("the metrics have the received bytes", () -> sumReceivedBytes(cluster) == sourceBytes.get());
+        Polling.waitUntil(
+                "the metrics have the received bytes",
+                () -> sumGauge(cluster, "received_bytes", NODES) == (double) sourceBytes.get());
+        Polling.waitUntil("the metrics cover each shard once", () -> sumGauge(cluster, COVERAGE, NODES) == 1);
     }
 
-    private static long sumReceivedBytes(TestCluster cluster) {
-        String series = "seqstore_data_stream_received_bytes{data_stream=\"" + STREAM + "\"} ";
-        return cluster.getDataNodeNames().stream()
+    private static double sumGauge(TestCluster cluster, String gaugeName, String... nodeNames) {
+        String series = "seqstore_data_stream_" + gaugeName + "{data_stream=\"" + STREAM + "\"} ";
+        return Stream.of(nodeNames)
                 .flatMap(name -> cluster.getClient(name).get("/metrics").text().lines())
                 .filter(line -> line.startsWith(series))
-                .mapToLong(line -> (long) Double.parseDouble(line.substring(series.length())))
+                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
                 .sum();
     }
 

@@ -1,14 +1,19 @@
 package io.seqstore.search.index;
 
 import io.seqstore.common.batch.Batch;
+import io.seqstore.search.index.document.OperationParser;
+import io.seqstore.search.index.document.TypeSelector;
 import io.seqstore.search.index.segment.SourceStore;
+import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldProposal;
 import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link ShardIndex} is derived from: a copy's stable history and its index's mappings. Thread-safe. */
@@ -20,6 +25,16 @@ public interface OperationSource extends SourceStore {
     default <T> T readBatch(long seqNo, Function<@Nullable Batch, T> reader) {
         return reader.apply(
                 readBatches(seqNo, Long.MAX_VALUE).stream().findFirst().orElse(null));
+    }
+
+    @Override
+    default Set<BytesRef> parseIndexedValues(Batch batch, int operationIndex, String indexedName) {
+        FieldValueCollector collector = new FieldValueCollector(indexedName);
+        TypeSelector types = new TypeSelector(new DynamicFieldsBuilder(getCatalog()), /* proposing= */ false);
+        OperationParser parser = new OperationParser(this::getMapping, types, collector, _ -> {});
+        parser.parseOperation(batch, operationIndex, 1);
+        parser.flushDocuments();
+        return collector.values;
     }
 
     /** Returns the sequence numbers of the versions of {@code ids} that are live at {@code maxSeqNo}, and possibly of deletes. */

@@ -1,15 +1,16 @@
 package io.seqstore.search.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.index.format.TokenHashWriter;
+import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A field can index one of several scalars that a source has at its path. */
@@ -99,16 +100,28 @@ class SeveralScalarsTest extends LocalSearchTestBase {
         assertThat(countHits("{'match':{'a.b':'71001'}}")).isOne();
     }
 
-    /** Known bug views-2, in segments of release 0.4.0: the ignored string adds only a token that a neighbor has. */
-    @Test
-    void ignoresAStringThatExtendsTheIndexedOne() throws IOException {
-        createShard("{'properties':{'a.b':{'type':'text'}}}");
-        addDocuments("u%d", "{'a.b':'u1000'}");
-        shard.getHistory().replaceSource(1500, "{\"a\":{\"b\":\"u1500 u1501\"},\"a.b\":\"u1500\"}");
+    /** As in segments of release 0.4.0. One string adds only a token that a neighbor has, so only the mapping tells them apart. */
+    @ParameterizedTest
+    @CsvSource({"u1000, u1000 u1001, 1", "u1000 u1001, u1000, 2"})
+    void ignoresAStringThatDiffersOnlyInTheTokenOfANeighbor(String indexed, String ignored, long expectedHitCount)
+            throws IOException {
+        for (String norms : List.of("true", "false")) {
+            String field = "'a.b':{'type':'text','norms':" + norms + "}";
+            createShard("{'properties':{" + field + "}}");
+            addDocuments("u%d", "{'a.b':'" + indexed + "'}");
+            String mapping = "{'subobjects':false,'properties':{'a':{'type':'keyword'}," + field + "}}";
+            shard.getHistory().replaceFirstMapping(Mapping.parse(mapping.replace('\'', '"')));
+            shard.getHistory()
+                    .replaceSource(SPECIAL_NUMBER, "{\"a\":{\"b\":\"%s\"},\"a.b\":\"%s\"}".formatted(ignored, indexed));
 
-        long hitCount = countHits("{'match':{'a.b':'u1501'}}");
-
-        assertThrows(AssertionError.class, () -> assertThat(hitCount).isOne(), "known bug views-2 no longer shows");
+            assertThat(countHits("{'match':{'a.b':'u1001'}}")).isEqualTo(expectedHitCount);
+            assertThat(shard.getHistory().takeFieldReadCount()).isPositive();
+            shard.delete("id-5");
+            shard.acquireView().close();
+            shard.mergeSegments();
+            assertThat(countHits("{'match':{'a.b':'u1001'}}")).isEqualTo(expectedHitCount);
+            shards.removeLast().close();
+        }
     }
 
     private void createShard(String mapping) throws IOException {

@@ -59,6 +59,11 @@ public final class MemoryOperationSource implements OperationSource {
         setDynamicFields(catalog.getDynamicFields());
     }
 
+    /** Changes the mapping of operations that are already indexed, as if another release had indexed them. */
+    public void replaceFirstMapping(Mapping mapping) {
+        mappings.set(0, mapping);
+    }
+
     /** Enables the estimates of timestamps, and sets the time of the next operations. */
     public void setWriteTime(long epochMillis) {
         writeTimeMillis = epochMillis;

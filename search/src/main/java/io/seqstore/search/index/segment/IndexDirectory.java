@@ -20,8 +20,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
@@ -154,6 +156,16 @@ public final class IndexDirectory {
 
     SourceStore getSources() {
         return SourceStore.OF_CURRENT_VIEW.orElse(Objects.requireNonNull(sources, "sources"));
+    }
+
+    /** See {@link SourceStore#parseIndexedValues}. The store of a view has the batches, and that of the copy the mappings. */
+    Set<BytesRef> readIndexedValues(long seqNo, String indexedName) {
+        return getSources().readBatch(seqNo, batch -> {
+            int operationIndex = batch == null ? -1 : batch.findOperationIndex(seqNo);
+            return batch == null || operationIndex < 0
+                    ? Set.of()
+                    : Objects.requireNonNull(sources).parseIndexedValues(batch, operationIndex, indexedName);
+        });
     }
 
     /** Returns null if the file does not exist. */

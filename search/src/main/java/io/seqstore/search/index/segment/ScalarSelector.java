@@ -43,6 +43,8 @@ final class ScalarSelector {
     /** Null for a keyword with hashes of its own. */
     private final @Nullable FieldEntry text;
 
+    private @Nullable Set<BytesRef> mappedValues;
+
     ScalarSelector(SourceColumn column, int document) {
         this.column = column;
         this.document = document;
@@ -52,7 +54,8 @@ final class ScalarSelector {
 
     /**
      * Returns the index of the field's value among the {@code values} in {@code [start, end)}. Only that scalar accounts for all postings
-     * of its document, and for the hashes that no neighbor accounts for. A number is the least likely to be in a variant for strings.
+     * of its document, is accepted by the mapping of its operation, and accounts for the hashes that no neighbor accounts for. A number
+     * is the least likely to be in a variant for strings.
      */
     int selectScalar(ValueList values, int start, int end) {
         Set<BytesRef> distinctValues = new HashSet<>();
@@ -61,6 +64,7 @@ final class ScalarSelector {
                 .mapToObj(index -> collectEvidence(index, values.getValue(index)))
                 .filter(Objects::nonNull)
                 .max(Comparator.comparingInt(Evidence::postingCount)
+                        .thenComparing(evidence -> isMapped(values.getValue(evidence.index)))
                         .thenComparingLong(evidence -> evidence.hashedTerms.stream()
                                 .filter(hashed -> !occursInNeighbor(hashed))
                                 .count())
@@ -86,6 +90,15 @@ final class ScalarSelector {
         }
         boolean isNumber = NumericStrings.isDecimal(new String(value.bytes, value.offset, value.length, UTF_8));
         return new Evidence(index, tokens.size() - hashedTerms.size(), hashedTerms, isNumber);
+    }
+
+    /** It parses the whole source, so it only breaks ties. */
+    private boolean isMapped(BytesRef value) {
+        if (mappedValues == null) {
+            long seqNo = column.leaf.readSeqNos(new int[] {document})[0];
+            mappedValues = column.leaf.segment.directory.readIndexedValues(seqNo, column.field.name());
+        }
+        return mappedValues.contains(value);
     }
 
     private boolean hasPosting(FieldEntry text, Token token) {

@@ -58,7 +58,8 @@ final class DateParser {
     void convertDate(JsonNode value, IngestDocument document) {
         ZoneId zone = zones.apply(document);
         String text = IngestDocument.toText(value);
-        ZoneNames zoneNames = setsTimestamp ? ZoneNames.forWriteTime(document.getIngestTime()) : ZoneNames.COMMON;
+        ZoneNames zoneNames = (setsTimestamp ? ZoneNames.forWriteTime(document.getIngestTime()) : ZoneNames.COMMON)
+                .withSenderZone(zone);
         for (InputFormat input : inputFormats.apply(document)) {
             Instant instant = input.tryParse(text, document.getIngestTime().atZone(zone), zoneNames);
             if (instant != null) {

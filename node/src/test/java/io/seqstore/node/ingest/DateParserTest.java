@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.Json;
 import java.time.Instant;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,5 +38,36 @@ class DateParserTest {
                 .processDocument("test", document);
 
         assertThat(document.getSource().path("@timestamp").asText()).isEqualTo(expectedTimestamp);
+    }
+
+    /** The ingest time is 10:00 UTC. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            Asia/Kolkata,    12:00 IST, 06:30
+            +05:30,          11:00 IST, 05:30
+            Asia/Jerusalem,  08:00 IST, 06:00
+            Asia/Shanghai,   04:00 CST, 20:00
+            Europe/Berlin,   12:30 IST, 07:00
+            Asia/Kolkata,    04:00 CST, 10:00
+            UTC,             12:00 IST, 10:00
+            """)
+    void takesTheMeaningOfAnAbbreviationFromTheTimezone(String zone, String text, LocalTime expectedUtcTime)
+            throws Exception {
+        var document = new IngestDocument(
+                Json.MAPPER.createObjectNode().put("time", "2027-01-05 " + text),
+                "logs",
+                null,
+                null,
+                Instant.parse("2027-01-05T10:00:00Z"),
+                1000,
+                _ -> {});
+
+        new Pipeline(Json.MAPPER.readTree("""
+                        {"processors":[{"date":{"field":"time","formats":["yyyy-MM-dd HH:mm z"],"timezone":"%s"}}]}""".formatted(zone))).processDocument("test", document);
+
+        assertThat(OffsetDateTime.parse(document.getSource().path("@timestamp").asText())
+                        .withOffsetSameInstant(ZoneOffset.UTC)
+                        .toLocalTime())
+                .isEqualTo(expectedUtcTime);
     }
 }

@@ -3,9 +3,13 @@ package io.seqstore.search.mapping;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -16,16 +20,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ZoneNames {
     /** Takes the most common meaning. */
-    public static final ZoneNames COMMON = new ZoneNames(null, true);
+    public static final ZoneNames COMMON = new ZoneNames(null, true, null);
 
     /** Refuses an abbreviation with several meanings. */
-    public static final ZoneNames UNAMBIGUOUS = new ZoneNames(null, false);
+    public static final ZoneNames UNAMBIGUOUS = new ZoneNames(null, false, null);
 
     /** Two meanings of one abbreviation are at least an hour apart. */
     private static final Duration MAX_DELAY = Duration.ofMinutes(15);
 
     /** A sender's clock or zone can be wrong. */
     private static final Duration MAX_CLOCK_LEAD = Duration.ofHours(3);
+
+    private static final DateTimeFormatter ABBREVIATION = DateTimeFormatter.ofPattern("z", Locale.ENGLISH);
 
     /** The most common meaning is first. */
     private static final Map<String, List<ZoneOffset>> OFFSETS_BY_NAME = Arrays.stream("""
@@ -41,8 +47,10 @@ public final class ZoneNames {
 
     private final @Nullable Instant writeTime;
     private final boolean acceptsAmbiguousNames;
+    private final @Nullable ZoneId senderZone;
 
-    private ZoneNames(@Nullable Instant writeTime, boolean acceptsAmbiguousNames) {
+    private ZoneNames(@Nullable Instant writeTime, boolean acceptsAmbiguousNames, @Nullable ZoneId senderZone) {
+        this.senderZone = senderZone;
         this.writeTime = writeTime;
         this.acceptsAmbiguousNames = acceptsAmbiguousNames;
     }
@@ -52,7 +60,12 @@ public final class ZoneNames {
      * does not put the line far into the future. The nearest would take each delayed line from Chicago for one from Havana.
      */
     public static ZoneNames forWriteTime(Instant writeTime) {
-        return new ZoneNames(writeTime, true);
+        return new ZoneNames(writeTime, true, null);
+    }
+
+    /** For lines from {@code zone}, whose own abbreviation then has that meaning at any write time. */
+    public ZoneNames withSenderZone(ZoneId zone) {
+        return new ZoneNames(writeTime, acceptsAmbiguousNames, zone);
     }
 
     /** Returns whether a line with {@code time} arrived so soon that no other meaning of its zone is likely. */
@@ -71,6 +84,10 @@ public final class ZoneNames {
         if (offsets == null || (offsets.size() > 1 && !acceptsAmbiguousNames)) {
             return null;
         }
+        ZoneOffset senderOffset = offsets.size() > 1 ? findSenderOffset(name, time, offsets) : null;
+        if (senderOffset != null) {
+            return senderOffset;
+        }
         Instant arrival = writeTime;
         if (arrival == null) {
             return offsets.getFirst();
@@ -82,5 +99,18 @@ public final class ZoneNames {
                         .filter(offset -> time.toInstant(offset).isBefore(arrival.plus(MAX_CLOCK_LEAD)))
                         .findFirst())
                 .orElse(offsets.getFirst());
+    }
+
+    /** An equal offset does not suffice for a rarer meaning: IST is not Irish because the zone is that of Berlin. */
+    private @Nullable ZoneOffset findSenderOffset(String name, LocalDateTime time, List<ZoneOffset> meanings) {
+        if (senderZone == null) {
+            return null;
+        }
+        ZonedDateTime senderTime = time.atZone(senderZone);
+        int meaningIndex = meanings.indexOf(senderTime.getOffset());
+        return meaningIndex == 0
+                        || (meaningIndex > 0 && ABBREVIATION.format(senderTime).equals(name))
+                ? senderTime.getOffset()
+                : null;
     }
 }

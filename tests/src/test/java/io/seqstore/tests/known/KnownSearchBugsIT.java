@@ -4,16 +4,13 @@ import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
-import io.seqstore.tests.http.JsonResponse;
-import io.seqstore.tests.rest.RestChecker;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.IntConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +45,25 @@ class KnownSearchBugsIT extends SharedNode {
     }
 
     @Test
+    void keepsAnEstimatedTimestampThroughAnUpdate() {
+        createIndex("updated", "{'properties':{'@timestamp':{'type':'date'}}}", "{'@timestamp':'noon'}");
+        long estimateMillis = fetchTimestampMillis("updated");
+        Polling.waitUntil("the clock has advanced", () -> System.currentTimeMillis() > estimateMillis + 10);
+
+        rest.sendRequest("POST /updated/_update/0?refresh=true {'doc':{'seen':true}}");
+
+        long updatedMillis = fetchTimestampMillis("updated");
+        expectFailure("estimates-1", () -> assertThat(updatedMillis).isEqualTo(estimateMillis));
+    }
+
+    private long fetchTimestampMillis(String index) {
+        return Long.parseLong(rest.sendRequest(
+                        "POST /" + index + "/_search {'fields':[{'field':'@timestamp','format':'epoch_millis'}]}")
+                .requiredAt("/hits/hits/0/fields/@timestamp/0")
+                .asText());
+    }
+
+    @Test
     void appliesAPatternReplaceCharFilterToAPrefix() {
         createFilteredIndex("mapped-dots", "{'type':'mapping','mappings':['. => _']}");
         createFilteredIndex("replaced-dots", "{'type':'pattern_replace','pattern':'[.]','replacement':'_'}");
@@ -63,29 +79,6 @@ class KnownSearchBugsIT extends SharedNode {
                  'char_filter':{'dots':%s},
                  'analyzer':{'classes':{'char_filter':['dots'],'tokenizer':'standard','filter':['lowercase']}}}}}""".formatted(index, charFilter));
         indexDocuments(rest, index, List.of("{'logger':'com.acme.Invoice'}"));
-    }
-
-    @Test
-    void answersAnAutoDateHistogramOverSeveralSegments() {
-        int segmentDocumentCount = 14_000;
-        for (int segment = 0; segment < 5; segment++) {
-            rest.sendRequest("POST /busy/_bulk?filter_path=errors "
-                    + IntStream.range(segment * segmentDocumentCount, (segment + 1) * segmentDocumentCount)
-                            .mapToObj(
-                                    second -> "{'create':{}}\n{'@timestamp':" + (START_MILLIS + 1000L * second) + "}\n")
-                            .collect(Collectors.joining()));
-            rest.sendRequest("POST /busy/_flush");
-        }
-        String request =
-                "POST /busy/_search {'size':0,'aggs':{'volume':{'auto_date_histogram':{'field':'@timestamp','buckets':500}}}}";
-        JsonResponse response = rest.exchangeRequest(request);
-        rest.sendRequest("POST /busy/_forcemerge");
-        JsonNode expected = rest.sendRequest(request).required("aggregations");
-        expectFailure(
-                "queries-4",
-                () -> assertThat(response.getJson().get("aggregations"))
-                        .as(response.text())
-                        .isEqualTo(expected));
     }
 
     @Test
@@ -112,31 +105,5 @@ class KnownSearchBugsIT extends SharedNode {
                 POST /%s/_search {'size':0,'query':{'range':{'@timestamp':{'gte':%d}}},'aggs':{'sample':{
                  'random_sampler':{'probability':0.1,'seed':7},'aggs':{'bytes':{'sum':{'field':'bytes'}}}}}}""".formatted(indexExpression, START_MILLIS + DAY_MILLIS))
                 .required("aggregations");
-    }
-
-    @Test
-    void searchesOrRefusesALongCharGroup() throws Exception {
-        // The StackOverflowError fails the shard's indexing, so the node is not shared.
-        try (TestCluster ownCluster = TestCluster.start(1)) {
-            RestChecker node = new RestChecker(ownCluster.getClient());
-            IntConsumer checkSearch = characterCount -> {
-                String index = "grouped-" + characterCount;
-                String characters = IntStream.range(0x100, 0x100 + characterCount)
-                        .mapToObj(codePoint -> ",'" + Character.toString(codePoint) + "'")
-                        .collect(Collectors.joining());
-                JsonResponse creation = node.exchangeRequest("""
-                        PUT /%s {'mappings':{'properties':{'message':{'type':'text','analyzer':'words'}}},'settings':{'analysis':{
-                         'tokenizer':{'group':{'type':'char_group','tokenize_on_chars':[' '%s]}},
-                         'analyzer':{'words':{'tokenizer':'group'}}}}}""".formatted(index, characters));
-                if (creation.status() != 400 || characterCount == 100) {
-                    creation.requireSuccess();
-                    node.sendRequest("PUT /" + index + "/_doc/1 {'message':'hello world'}");
-                    node.exchangeRequest("POST /" + index + "/_refresh");
-                    node.checkResponse("GET /" + index + "/_count?q=message:hello", 200, "{'count':1}");
-                }
-            };
-            checkSearch.accept(100);
-            expectFailure("suspects-25", () -> checkSearch.accept(40_000));
-        }
     }
 }

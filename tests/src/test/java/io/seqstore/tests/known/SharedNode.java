@@ -47,11 +47,4 @@ abstract class SharedNode {
                         .asBoolean())
                 .isFalse();
     }
-
-    /** Returns a source with the numbers {@code field0}, {@code field1} and so on. */
-    static String createWideSource(int fieldCount) {
-        return IntStream.range(0, fieldCount)
-                .mapToObj(number -> "'field" + number + "':" + number)
-                .collect(Collectors.joining(",", "{", "}"));
-    }
 }

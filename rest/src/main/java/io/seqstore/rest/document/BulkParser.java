@@ -30,6 +30,9 @@ final class BulkParser {
     /** An error quotes its input twice, in a response buffer that grows by doubling. */
     private static final int MEMORY_BYTES_PER_QUOTED_BYTE = 8;
 
+    /** No valid value of a parameter is longer, and the error of each item would quote it. */
+    private static final int MAX_DEFAULT_LENGTH = 1024;
+
     private static final int MAX_ACTION_LINE_BYTES = 64 * 1024;
     /** An id is held as a string, in its shard request and in the response. */
     private static final int MEMORY_BYTES_PER_ID_CHARACTER = 4;
@@ -82,7 +85,12 @@ final class BulkParser {
         maxSliceBytes = Math.min(MAX_SLICE_BYTES, body.getMemoryLimitBytes() / 4);
         long defaultsLength = 0;
         for (String name : List.of("index", "routing", "pipeline", "require_alias", "require_data_stream")) {
-            defaultsLength += requireNonNullElse(parameters.apply(name), "").length();
+            int length = requireNonNullElse(parameters.apply(name), "").length();
+            if (length > MAX_DEFAULT_LENGTH) {
+                throw StoreException.ofIllegalArgument(
+                        "[" + name + "] has " + length + " characters, more than the limit of " + MAX_DEFAULT_LENGTH);
+            }
+            defaultsLength += length;
         }
         memoryBytesPerItem = MEMORY_BYTES_PER_ITEM + MEMORY_BYTES_PER_QUOTED_BYTE * defaultsLength;
     }

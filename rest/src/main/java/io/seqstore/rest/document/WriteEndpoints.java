@@ -121,7 +121,7 @@ public final class WriteEndpoints {
                             request,
                             bulk.writer,
                             bulk.firstSlice,
-                            response -> response.renderBulkResults(summary, startNanos));
+                            response -> response.renderBulkResults(summary, request.getBody(), startNanos));
         });
     }
 

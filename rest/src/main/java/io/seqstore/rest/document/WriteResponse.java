@@ -11,7 +11,9 @@ import io.seqstore.common.batch.WriteResults;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
+import io.seqstore.rest.http.CompressedBody;
 import io.seqstore.rest.http.FilterPath;
+import io.seqstore.rest.http.RequestBody;
 import io.seqstore.rest.http.RestResponse;
 import java.time.Duration;
 import java.util.Objects;
@@ -31,10 +33,23 @@ record WriteResponse(
         boolean isRefreshForced,
         @Nullable Duration pipelineDuration) {
     private static final int EXPECTED_RESULT_BYTES = 190;
+
+    /** Failures cost their sender almost nothing, so their response must not keep much memory while it is unread. */
+    private static final int MAX_UNCOMPRESSED_FAILURE_BYTES = 512 << 10;
+
     private static final int ACTION_COUNT = WriteAction.values().length;
     private static final int OUTCOME_COUNT = WriteOutcome.values().length;
 
     private record RecentTemplate(long indexId, WriteResults.CopyCounts copyCounts, ResultTemplate template) {}
+
+    private record RecentFailure(WriteHeader header, StoreException failure, String json) {
+        boolean matchesItem(WriteHeader otherHeader, StoreException other) {
+            return header.equals(otherHeader)
+                    && failure.getStatus() == other.getStatus()
+                    && failure.getType().equals(other.getType())
+                    && failure.getReason().equals(other.getReason());
+        }
+    }
 
     RestResponse renderSingleResult() {
         if (results.hasFailures()) {
@@ -130,7 +145,7 @@ record WriteResponse(
     }
 
     /** Renders a bulk that has only these items. */
-    RestResponse renderBulkResults(Summary summary, long startNanos) {
+    RestResponse renderBulkResults(Summary summary, RequestBody requestBody, long startNanos) {
         summary.addResults(this);
         int itemBytes = filterPath.isEmpty()
                 ? EXPECTED_RESULT_BYTES
@@ -139,7 +154,13 @@ record WriteResponse(
         JsonOutput output = new JsonOutput(64 + Math.min(items.getItemCount(), 1 << 16) * Math.min(itemBytes, 256));
         summary.appendOpening(output, filterPath, startNanos);
         appendItems(output, summary);
-        return output.appendRaw(summary.getClosing(filterPath)).toResponse(200, true);
+        RestResponse response = output.appendRaw(summary.getClosing(filterPath)).toResponse(200, true);
+        if (!summary.hasFailure || response.length() <= MAX_UNCOMPRESSED_FAILURE_BYTES) {
+            return response;
+        }
+        CompressedBody remainder = new CompressedBody(requestBody);
+        output.copyTo(remainder);
+        return new JsonOutput(0).toResponse(200, true).withRemainder(remainder);
     }
 
     /** Appends the items that the filter keeps. The first of the whole response opens the array. */
@@ -151,12 +172,16 @@ record WriteResponse(
                 ? comma
                 : ((hasOpeningField(filter) ? "," : "") + "\"items\":[").getBytes(UTF_8);
         RecentTemplate[] recentTemplates = new RecentTemplate[ACTION_COUNT * OUTCOME_COUNT];
+        RecentFailure recentFailure = null;
         for (int i = 0; i < items.getItemCount(); i++) {
             WriteHeader header = items.getHeader(i);
             if (results.getOutcome(i) == WriteOutcome.FAILED) {
-                String json = renderFailure(header, results.getFailure(i), itemFilter);
-                if (!json.isEmpty()) {
-                    output.appendRaw(separator).appendRaw(json);
+                StoreException failure = results.getFailure(i);
+                if (recentFailure == null || !recentFailure.matchesItem(header, failure)) {
+                    recentFailure = new RecentFailure(header, failure, renderFailure(header, failure, itemFilter));
+                }
+                if (!recentFailure.json.isEmpty()) {
+                    output.appendRaw(separator).appendRaw(recentFailure.json);
                     separator = comma;
                 }
                 continue;

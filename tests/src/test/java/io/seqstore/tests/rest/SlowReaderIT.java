@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -15,6 +16,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -63,6 +65,31 @@ class SlowReaderIT {
         Polling.waitUntil(
                 "a valid bulk succeeds",
                 () -> client.post("/valid/_bulk", validBulk).isSuccessful());
+    }
+
+    /** Each bulk is one slice, and its response alone is almost half of the memory of unsent responses. */
+    @Test
+    void unreadFailuresAreHeldWithoutTheirRequestsOrAnEviction() throws IOException {
+        checkReadersAreAdmitted("/a/_bulk", "{\"index\":{}}\n[]\n".repeat(32_500));
+
+        for (Socket socket : sockets) {
+            if (!socket.isClosed()) {
+                socket.setSoTimeout(120_000);
+                assertThat(new Scanner(socket.getInputStream(), UTF_8)
+                                .useDelimiter("]}")
+                                .tokens()
+                                .findFirst())
+                        .hasValueSatisfying(items -> assertThat(items.length()).isGreaterThan(6_000_000));
+            }
+        }
+    }
+
+    @Test
+    void parameterThatEveryFailureWouldQuoteIsRefused() {
+        JsonResponse response = client.post("/" + "n".repeat(8000) + "/_bulk", "{\"index\":{}}\n{}\n");
+
+        assertThat(response.status()).isEqualTo(400);
+        assertThat(response.text()).contains("[index] has 8000 characters").hasSizeLessThan(1000);
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.storage.history.SealingPolicy;
 import io.seqstore.storage.io.FileFormat;
+import io.seqstore.storage.segment.HistorySegmentScanner;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -107,6 +108,31 @@ class SalvageSweepTest {
                         .containsExactly("repaired the sector at offset=" + offset + " of " + segmentPath);
             }
         }
+    }
+
+    /** The damaged sector also holds the start of an earlier batch, so nothing says where the one with parity starts. */
+    @ParameterizedTest
+    @EnumSource
+    void parityRestoresABatchAfterASmallOne(SectorFill fill) throws IOException {
+        test.storage.setFeatureLevel(() -> BatchParity.FEATURE_LEVEL);
+        sealDocuments(Layout.COLUMNS_WITH_CLIENT_IDS, 2000);
+        int smallBatchBytes = 100 + test.random.nextInt(3000);
+        byte[] content = new byte[smallBatchBytes + intactContent.length];
+        System.arraycopy(intactContent, 0, content, smallBatchBytes, intactContent.length);
+        for (int position = 0; position < BatchParity.SECTOR_BYTES; position++) {
+            content[position] = (byte) test.random.nextInt(fill.minByte, fill.maxByte + 1);
+        }
+        test.disk.writeAtomically(segmentPath, content);
+        List<Batch> batches = new ArrayList<>();
+
+        new HistorySegmentScanner(test.disk, segmentPath, content.length)
+                .scanBatches(0, _ -> true, (_, _) -> false, batches::add, _ -> {}, damageReports::add);
+
+        assertThat(batches).extracting(Batch::getOperationCount).containsExactly(2000);
+        assertThat(damageReports)
+                .containsExactly(
+                        "repaired the sector at offset=0 of " + segmentPath,
+                        "lost the operations from offset=8 to offset=" + (8 + smallBatchBytes) + " of " + segmentPath);
     }
 
     @Test

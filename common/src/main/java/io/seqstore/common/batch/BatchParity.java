@@ -84,6 +84,31 @@ public final class BatchParity {
         return -1;
     }
 
+    /**
+     * Restores the first sector of the batch that ends at {@code endOffset}, if the same damage has hit smaller batches from
+     * {@code minOffset} on. Returns the offset of that batch, or -1.
+     */
+    public static int repairFirstSector(byte[] content, int minOffset, int endOffset) {
+        int maxOffset = Math.min(minOffset + MIN_BATCH_BYTES + SECTOR_BYTES, endOffset - MIN_BATCH_BYTES);
+        for (int sector = minOffset - minOffset % SECTOR_BYTES; sector < maxOffset; sector += SECTOR_BYTES) {
+            // The XOR of the later sectors is the batch's part of the first one, after zeros.
+            byte[] restored = computeSyndrome(content, sector + SECTOR_BYTES, endOffset);
+            int firstNonzeroIndex = Arrays.mismatch(restored, new byte[SECTOR_BYTES]);
+            byte[] damaged = Arrays.copyOfRange(content, sector, sector + SECTOR_BYTES);
+            // The checksum that starts a batch can begin with zeros.
+            for (int index = firstNonzeroIndex;
+                    index >= Math.max(firstNonzeroIndex - Integer.BYTES, Math.max(0, minOffset - sector));
+                    index--) {
+                System.arraycopy(restored, index, content, sector + index, SECTOR_BYTES - index);
+                if (isIntact(content, sector + index)) {
+                    return sector + index;
+                }
+            }
+            System.arraycopy(damaged, 0, content, sector, SECTOR_BYTES);
+        }
+        return -1;
+    }
+
     /** Tries the sectors that overlap the range from {@code damageStart} to {@code damageEnd}, in the batch from {@code offset} to {@code end}. */
     private static int trySectors(
             byte[] content, int offset, int end, int damageStart, int damageEnd, BooleanSupplier isRepaired) {

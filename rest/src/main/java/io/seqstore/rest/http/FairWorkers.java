@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A thread pool whose waiting tenants are served equal numbers of bytes, by start-time fair queuing. The tenant of a request is
- * the first index that it names. Thread-safe.
+ * the first index that it names; see {@link Tenant}. Thread-safe.
  */
 public final class FairWorkers implements Executor {
     private static final Pattern INDEX_FIELD = Pattern.compile("\"_index\"\\s*+:\\s*+\"([^\"]*+)\"");
@@ -74,7 +74,10 @@ public final class FairWorkers implements Executor {
     /** The body of {@code request} must be complete. */
     public static String findTenant(RestRequest request) {
         String index = request.getParameter("index");
-        return index != null ? index : findFirstIndex(request.getBody().getStart());
+        return Tenant.of(
+                        request,
+                        index != null ? index : findFirstIndex(request.getBody().getStart()))
+                .key();
     }
 
     /** Returns whether more tasks wait than the threads take in several rounds. */

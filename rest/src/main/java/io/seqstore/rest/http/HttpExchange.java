@@ -83,9 +83,10 @@ final class HttpExchange {
                 resources = services.writeResources();
                 request.getBody().setBudget(resources.budget());
             }
-            request.getBody().setTenant(request.getParameter("index"));
             request.getBody().checkLength(contentLengthBytes);
-            return request.renewAuthorization();
+            return request.renewAuthorization()
+                    .thenRun(() -> request.getBody()
+                            .setTenant(request.getParameter("index"), name -> Tenant.of(request, name)));
         } catch (IllegalArgumentException failure) {
             return CompletableFuture.failedFuture(
                     StoreException.ofIllegalArgument("invalid request: " + failure.getMessage()));

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * above the limit serves the tenants that hold little, so that a flood of others does not refuse them. Thread-safe.
  */
 public final class MemoryBudget {
+    /** One owner's part of the reserve. It can name any number of indices, so the reserve has two such parts. */
     private static final int RESERVE_DIVISOR = 8;
 
     /** A tenant may use the reserve while all its requests together hold at most this part of the limit. */
@@ -42,6 +43,8 @@ public final class MemoryBudget {
 
     /** The part of {@link #reservedBytes} that was granted from the reserve. */
     private long usedReserveBytes;
+
+    private final Map<String, Long> usedReserveBytesByOwner = new HashMap<>();
 
     /** What the requests hold or are expected to need that may wait for the end of an outage. */
     private long waitingBytes;
@@ -88,10 +91,12 @@ public final class MemoryBudget {
         private long waitingShareBytes;
 
         private @Nullable String tenant;
+        private String owner = "";
 
         /** Requires that no memory is held. A request without a tenant does not use the reserve. */
-        void setTenant(String name) {
-            tenant = name;
+        void setTenant(Tenant value) {
+            tenant = value.key();
+            owner = value.owner();
         }
 
         MemoryBudget getBudget() {
@@ -123,8 +128,7 @@ public final class MemoryBudget {
         private void acquireBytes(long byteCount, long requiredBytes) {
             synchronized (MemoryBudget.this) {
                 if (reservedBytes + byteCount > limitBytes && mayUseReserve(byteCount)) {
-                    reserveShareBytes += byteCount;
-                    usedReserveBytes += byteCount;
+                    addReserveShare(byteCount);
                 } else if (reservedBytes + byteCount > limitBytes) {
                     if (!mayExceedLimit(requiredBytes)) {
                         revokePriority();
@@ -139,7 +143,14 @@ public final class MemoryBudget {
         private boolean mayUseReserve(long byteCount) {
             return tenant != null
                     && heldBytesByTenant.getOrDefault(tenant, 0L) + byteCount <= limitBytes / SMALL_TENANT_DIVISOR
-                    && usedReserveBytes + byteCount <= limitBytes / RESERVE_DIVISOR;
+                    && usedReserveBytesByOwner.getOrDefault(owner, 0L) + byteCount <= limitBytes / RESERVE_DIVISOR
+                    && usedReserveBytes + byteCount <= 2 * (limitBytes / RESERVE_DIVISOR);
+        }
+
+        private void addReserveShare(long byteCount) {
+            reserveShareBytes += byteCount;
+            usedReserveBytes += byteCount;
+            addTenantBytes(usedReserveBytesByOwner, owner, byteCount);
         }
 
         private boolean mayExceedLimit(long requiredBytes) {
@@ -172,9 +183,7 @@ public final class MemoryBudget {
                 heldBytes += byteCount;
                 reservedBytes += byteCount;
                 updateWaitingShare();
-                long returnedBytes = Math.max(0, reserveShareBytes - heldBytes);
-                reserveShareBytes -= returnedBytes;
-                usedReserveBytes -= returnedBytes;
+                addReserveShare(Math.min(0, heldBytes - reserveShareBytes));
                 addTenantBytes(heldBytesByTenant, tenant, byteCount);
                 if (heldBytes > 0) {
                     reservations.add(this);

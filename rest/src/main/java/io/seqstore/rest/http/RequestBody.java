@@ -12,6 +12,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.column.ByteStrings;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
@@ -60,7 +61,10 @@ public final class RequestBody {
     private long declaredLengthBytes;
     private Runnable releaseListener = () -> {};
     private boolean isReleased;
-    private boolean isTenantInBody;
+
+    /** Null unless the tenant is the first index in the body. */
+    private @Nullable Function<String, Tenant> tenantResolver;
+
     private @Nullable String start;
 
     /** @param declaredLengthBytes the Content-Length, or 0 if there is none */
@@ -149,10 +153,11 @@ public final class RequestBody {
     }
 
     /** Requires that no memory is reserved yet. Without {@code indexName}, the tenant is the first index in the body. */
-    void setTenant(@Nullable String indexName) {
-        isTenantInBody = indexName == null;
-        if (indexName != null) {
-            reservation.setTenant(indexName);
+    void setTenant(@Nullable String indexName, Function<String, Tenant> resolver) {
+        if (indexName == null) {
+            tenantResolver = resolver;
+        } else {
+            reservation.setTenant(resolver.apply(indexName));
         }
     }
 
@@ -170,8 +175,8 @@ public final class RequestBody {
         if (start == null) {
             int length = Math.min(chunk.readableBytes(), FairWorkers.MAX_SCANNED_BYTES);
             start = chunk.toString(chunk.readerIndex(), length, ISO_8859_1);
-            if (isTenantInBody) {
-                reservation.setTenant(FairWorkers.findFirstIndex(start));
+            if (tenantResolver != null) {
+                reservation.setTenant(tenantResolver.apply(FairWorkers.findFirstIndex(start)));
             }
         }
     }

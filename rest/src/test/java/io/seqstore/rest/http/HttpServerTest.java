@@ -37,6 +37,7 @@ class HttpServerTest {
 
     private final CompletableFuture<RestResponse> delayedResponse = new CompletableFuture<>();
     private final CompletableFuture<RestRequest> delayedRequest = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> heldRequest = new CompletableFuture<>();
     private final List<Socket> sockets = new ArrayList<>();
     private HttpServices services;
     private HttpServer server;
@@ -70,6 +71,12 @@ class HttpServerTest {
                     delayedRequest.complete(request);
                     return delayedResponse;
                 });
+        router.addRoute(Privilege.WRITE, "POST", "/{index}/_held")
+                .acceptBody()
+                .markAsDocumentWrite()
+                .handleAsync(_ -> heldRequest.complete(true)
+                        ? delayedResponse
+                        : CompletableFuture.completedFuture(RestResponse.ofAcknowledged()));
         RequestFilter filter = (request, privilege) -> CompletableFuture.supplyAsync(() -> {
             if (request.getHeader("X-Wait") != null) {
                 request.setMemoryWaitPolicy(_ -> {
@@ -82,7 +89,7 @@ class HttpServerTest {
             if (privilege == Privilege.CLUSTER_ADMIN) {
                 throw new StoreException(401, "security_exception", "missing credential");
             }
-            return Authorizer.ALLOW_ALL;
+            return request.getHeader("X-Unprivileged") == null ? Authorizer.ALLOW_ALL : (_, _) -> false;
         });
         HttpLimits limits = HttpLimits.from(new Settings(settings));
         services = new HttpServices(
@@ -224,6 +231,19 @@ class HttpServerTest {
         delayedResponse.complete(RestResponse.ofAcknowledged());
         assertThat(readResponse(first)).contains(" 200 ");
         assertThat(sendRequest(second, "POST /_delayed", body, JSON_HEADER)).contains(" 200 ");
+    }
+
+    /** The first request fills the budget, and the second is all that one tenant may take from the reserve. */
+    @Test
+    void requestWithoutThePrivilegeDoesNotTakeTheReserveOfItsIndex() throws Exception {
+        startServer(Map.of("http.max_in_flight_bytes", "320kb"));
+        writeRequest(openSocket(), "POST /_delayed", new byte[320 << 10], JSON_HEADER);
+        delayedRequest.get();
+        writeRequest(openSocket(), "POST /second/_held", new byte[10 << 10], JSON_HEADER, "X-Unprivileged: true");
+        heldRequest.get();
+
+        assertThat(sendRequest(openSocket(), "POST /second/_held", "{}", JSON_HEADER))
+                .contains(" 200 ");
     }
 
     @Test

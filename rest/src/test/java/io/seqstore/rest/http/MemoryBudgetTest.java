@@ -50,14 +50,24 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void oneOwnerLeavesAPartOfTheReserveToTheOthers() {
+        startRequest("flood", 100);
+        List.of("a", "b", "c", "d").forEach(index -> startRequest("first/" + index, 3));
+        assertThatThrownBy(() -> startRequest("first/e", 1)).hasMessageContaining("retry later");
+
+        List.of("a", "b", "c", "d").forEach(index -> startRequest("second/" + index, 3));
+        assertThatThrownBy(() -> startRequest("third/a", 1)).hasMessageContaining("retry later");
+    }
+
+    @Test
     void takesTheTenantOfABulkFromItsFirstAction() {
         MemoryBudget largeBudget = new MemoryBudget("http.max_in_flight_bytes", 10_000);
         RequestBody flood = new RequestBody(largeBudget, 10_000, 0);
-        flood.setTenant("flood");
+        flood.setTenant("flood", name -> new Tenant(name, ""));
         flood.reserveMemory(10_000);
         Consumer<String> receiveBulk = indexName -> {
             RequestBody body = new RequestBody(largeBudget, 10_000, 0);
-            body.setTenant(null);
+            body.setTenant(null, name -> new Tenant(name, ""));
             body.appendChunk(Unpooled.copiedBuffer("{\"create\":{\"_index\":\"" + indexName + "\"}}", UTF_8));
         };
 
@@ -67,7 +77,7 @@ class MemoryBudgetTest {
 
     private RequestBody startRequest(String tenant, long byteCount) {
         RequestBody body = new RequestBody(budget, 100, 0);
-        body.setTenant(tenant);
+        body.setTenant(tenant, name -> new Tenant(name, name.contains("/") ? name.split("/", -1)[0] : ""));
         body.reserveMemory(byteCount);
         return body;
     }

@@ -83,9 +83,14 @@ public record HistorySegmentScanner(Disk disk, Path path, int maxBytes) {
                 batch = BatchRepair.decodeBatch(content, ++offset);
             }
             int repairedSector = BatchParity.repairSector(content, startOffset, offset);
-            if (repairedSector >= 0) {
-                damageListener.accept("repaired the sector at offset=" + repairedSector + " of " + path);
-                offset = startOffset;
+            int restoredOffset =
+                    repairedSector >= 0 ? startOffset : BatchParity.repairFirstSector(content, startOffset, offset);
+            if (restoredOffset >= 0) {
+                int sector = repairedSector >= 0
+                        ? repairedSector
+                        : restoredOffset - restoredOffset % BatchParity.SECTOR_BYTES;
+                damageListener.accept("repaired the sector at offset=" + sector + " of " + path);
+                offset = restoredOffset;
                 batch = BatchRepair.decodeBatch(content, offset);
             }
             int repairedOffset = BatchRepair.repairMetadata(content, startOffset, offset, idVerifier);

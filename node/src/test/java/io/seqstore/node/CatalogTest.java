@@ -355,6 +355,7 @@ class CatalogTest {
                 node.getSettings().withValue(LifecycleService.POLL_INTERVAL.key(), "20ms"),
                 catalog,
                 new RolloverService(catalog, node.getAdminService()),
+                (_, _) -> _ -> true,
                 new WriteBlocks(catalog.getMetadataAccess(), node.getAdminService()),
                 new RepositoryReader() {
                     @Override

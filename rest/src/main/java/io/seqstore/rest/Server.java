@@ -47,6 +47,7 @@ import io.seqstore.rest.security.CertificateMonitor;
 import io.seqstore.rest.security.NodeSecurity;
 import io.seqstore.rest.security.Revocations;
 import io.seqstore.rest.security.SecurityEndpoints;
+import io.seqstore.rest.security.TenantBoundaries;
 import io.seqstore.rest.snapshot.SnapshotEndpoints;
 import io.seqstore.storage.NodeStorage;
 import java.io.IOException;
@@ -132,6 +133,7 @@ public final class Server implements AutoCloseable {
                 settings,
                 catalog,
                 rollover,
+                TenantBoundaries::selectSuccessorNames,
                 new WriteBlocks(catalog.getMetadataAccess(), node.getAdminService()),
                 snapshots.getScheduler());
         bulkWarmup.startWarmup();

@@ -313,6 +313,11 @@ public sealed interface Command {
 
         public static final String ENTRY_KIND = "accepted_metadata_loss";
 
+        /** Returns whether {@code incarnation} was assigned before the last accepted loss. Each loss skips that many. */
+        public static boolean precedesLastLoss(ClusterMetadata metadata, long incarnation) {
+            return incarnation < SKIPPED_COUNT * metadata.getEntries(ENTRY_KIND).size();
+        }
+
         /** Names the metadata entry that records this command. */
         EntryKey getEntryKey() {
             return new EntryKey(ENTRY_KIND, Long.toHexString(acceptanceId));

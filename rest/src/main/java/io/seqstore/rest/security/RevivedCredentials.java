@@ -1,12 +1,14 @@
 package io.seqstore.rest.security;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.Release;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.node.catalog.transaction.EntryType;
 import java.util.ArrayList;
@@ -18,10 +20,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes the users, roles and keys whose last change is among lost metadata. Each node deletes those that it knows of, and commits
  * a report with the deletions. Half of the {@link LeaseQuorum} has confirmed each revocation, so none is missed once more than half
- * has reported. The quorum entry is not written until then, and its next version marks the end of the check.
+ * has reported from the disk that it had then. The quorum entry is not written until then, and its next version marks the end of the check.
  */
 final class RevivedCredentials {
     static final EntryType<JsonNode> REPORTS = new EntryType<>("credential_report", JsonNode.class);
+
+    /** In a report: the lost metadata had a later quorum, so a majority of the stored one proves nothing. */
+    private static final String QUORUM_LOST_KEY = "quorum_lost";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RevivedCredentials.class);
 
@@ -33,22 +38,34 @@ final class RevivedCredentials {
         return lossVersion > 0 && lossVersion > LeaseQuorum.ENTRIES.getVersion(metadata, LeaseQuorum.KEY.name());
     }
 
-    /** Returns the nodes without a report in each set of {@code quorum} in which at most half of the registered nodes have one. */
+    /** Returns the registered nodes without a report that may hold the only remaining record of a revocation. */
     static List<String> listAwaitedNodes(ClusterMetadata metadata, LeaseQuorum quorum) {
-        return Stream.of(quorum.members(), quorum.previousMembers())
-                .flatMap(members -> {
-                    List<String> registered = members.stream()
-                            .filter(name -> metadata.findNode(name) != null)
-                            .toList();
-                    // Release 0.3.0 deletes without a report.
-                    List<String> awaited = registered.stream()
-                            .filter(name -> !hasReported(metadata, name)
-                                    && FeatureLevels.isSupportedByNode(metadata, name, Release.FEATURE_LEVEL_0_4_0))
-                            .toList();
-                    return 2 * awaited.size() < registered.size() ? Stream.empty() : awaited.stream();
-                })
-                .distinct()
-                .toList();
+        boolean isQuorumLost = REPORTS.getValues(metadata).entrySet().stream()
+                .anyMatch(report -> hasReported(metadata, report.getKey())
+                        && report.getValue().has(QUORUM_LOST_KEY));
+        Stream<String> witnesses = isQuorumLost
+                ? metadata.getNodes().stream()
+                        .filter(node -> node.descriptor().hasDataRole())
+                        .map(NodeMetadata::name)
+                : Stream.of(quorum.members(), quorum.previousMembers())
+                        .filter(members -> 2 * countOriginalDisks(metadata, members) <= members.size())
+                        .flatMap(List::stream);
+        return witnesses.filter(name -> isAwaited(metadata, name)).distinct().toList();
+    }
+
+    /** Counts the members that have reported, except those whose disk is new or old, since that lacks what they confirmed. */
+    private static long countOriginalDisks(ClusterMetadata metadata, List<String> members) {
+        return members.stream()
+                .flatMap(name -> Stream.ofNullable(metadata.findNode(name)))
+                .filter(node -> !isAwaited(metadata, node.name())
+                        && Command.AcceptMetadataLoss.precedesLastLoss(metadata, node.oldestTrustedIncarnation()))
+                .count();
+    }
+
+    /** Release 0.3.0 deletes without a report, and a removed node is not awaited. */
+    private static boolean isAwaited(ClusterMetadata metadata, String nodeName) {
+        return !hasReported(metadata, nodeName)
+                && FeatureLevels.isSupportedByNode(metadata, nodeName, Release.FEATURE_LEVEL_0_4_0);
     }
 
     /**
@@ -71,7 +88,11 @@ final class RevivedCredentials {
                     changes.add(new MetadataChange.DeleteEntry(entry.key().kind(), entry.name(), entry.version()));
                 });
         if (isSecured && isCheckPending(metadata) && !hasReported(metadata, nodeName)) {
-            changes.add(REPORTS.createChange(metadata, nodeName, Json.MAPPER.createObjectNode()));
+            ObjectNode report = Json.MAPPER.createObjectNode();
+            if (versions.isOutdated(metadata, LeaseQuorum.KEY)) {
+                report.put(QUORUM_LOST_KEY, true);
+            }
+            changes.add(REPORTS.createChange(metadata, nodeName, report));
             changes.add(LeaseQuorum.createCondition(metadata));
         }
         return changes;

@@ -103,7 +103,7 @@ public final class Revocations {
     void requireCurrent(ClusterMetadata metadata, List<EntryKey> keys) {
         if (RevivedCredentials.isCheckPending(metadata)) {
             throw createUnavailableError(
-                    "metadata was lost, so only the user [admin] is accepted until more than half of the data nodes have reported their revocations; start or remove the nodes "
+                    "metadata was lost, so only the user [admin] is accepted until enough data nodes have reported their revocations; start or remove the nodes "
                             + RevivedCredentials.listAwaitedNodes(metadata, LeaseQuorum.getQuorumOrInitial(metadata)));
         }
         for (EntryKey key : keys) {

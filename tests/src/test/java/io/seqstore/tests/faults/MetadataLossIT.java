@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -270,6 +271,51 @@ class MetadataLossIT {
                                     .status())
                             .toList()
                             .equals(List.of(401, 401, 200)));
+        }
+    }
+
+    /** The erased {@code node-2} and {@code node-3}, which missed the revocation, are most data nodes. */
+    @Test
+    void erasedDiskDoesNotOutvoteTheLastRecordOfARevocation(@TempDir Path directory) throws Exception {
+        Path securityDirectory = directory.resolve("security");
+        String[] names = {"controller-1", "controller-2", "controller-3", "node-1", "node-2", "node-3"};
+        runSeqstore(Stream.concat(
+                                Stream.of("security", "init", "--output-dir", securityDirectory.toString()),
+                                Stream.of(names))
+                        .toArray(String[]::new))
+                .requireStatus(0);
+        try (TestCluster cluster = TestCluster.builder(3)
+                .withDedicatedControllers()
+                .withHeap("256m")
+                .withSetting("security.directory", securityDirectory + "/{node}")
+                .create()) {
+            cluster.startNodes(names);
+            SecuredClients clients = new SecuredClients(cluster, securityDirectory);
+            JsonClient admin = clients.connectAdmin("node-1");
+            JsonClient user = clients.connectUser("controller-3", "deleted:password");
+            retryUntilSuccess(
+                    "all nodes have joined",
+                    () -> admin.get("/_cluster/health?wait_for_nodes=6").requireSuccess());
+            admin.put("/_security/user/deleted", Map.of("password", "password")).requireSuccess();
+            retryUntilSuccess("controller-3 has the user", () -> user.get("/").requireSuccess());
+            admin.put("/_security/role/last", "{}").requireSuccess();
+            cluster.killNodes("controller-3", "node-3");
+            Polling.waitUntil(
+                    "the revocation succeeds",
+                    () -> admin.delete("/_security/user/deleted").status() != 503);
+            cluster.killNodes("node-1", "node-2", "controller-1", "controller-2");
+            replaceMachines(cluster, "controller-1", "controller-2", "node-2");
+            cluster.startNodes("controller-1", "controller-2", "controller-3", "node-2", "node-3");
+
+            acceptLoss(cluster);
+
+            Polling.waitUntil("only the report of node-1 is missing", () -> {
+                JsonResponse response = user.get("/");
+                assertThat(response.status()).isNotEqualTo(200);
+                return response.text().contains("start or remove the nodes [node-1]");
+            });
+            cluster.startNodes("node-1");
+            Polling.waitUntil("the user is deleted", () -> user.get("/").status() == 401);
         }
     }
 

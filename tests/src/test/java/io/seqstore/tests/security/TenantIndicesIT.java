@@ -1,12 +1,15 @@
 package io.seqstore.tests.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.SecuredNode;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.rest.RestChecker;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -27,6 +30,7 @@ class TenantIndicesIT {
     void startNode(@TempDir Path directory) throws Exception {
         node = SecuredNode.start(
                 TestCluster.builder(1)
+                        .withSetting("indices.lifecycle.poll_interval", "230ms")
                         .withSetting(
                                 "path.repo", directory.resolve("repositories").toString()),
                 directory);
@@ -73,6 +77,33 @@ class TenantIndicesIT {
             rest.checkStatus("GET /long/_settings?flat_settings&pretty", 200);
             rest.checkStatus("PUT /long/_settings {'number_of_replicas':0}", 200);
         }
+    }
+
+    /** An administrator stores the settings that release 0.2.0 accepted from a tenant. The placeholder is the tenth of the second. */
+    @Test
+    void rollsOverToNoNameOfAnotherTenant() {
+        admin.sendRequest(
+                "PUT /_ilm/policy/each {'policy':{'phases':{'hot':{'actions':{'rollover':{'max_docs':1}}}}}}");
+        admin.sendRequest(
+                "PUT /_template/rolled {'index_patterns':'*-rolled-*','settings':{'lifecycle.name':'each','lifecycle.rollover_alias':'writes'}}");
+        for (int digit = 0; digit < 10; digit++) {
+            admin.sendRequest("PUT /_security/role/digit-%d {'indices':[{'names':['t%<d-*'],'privileges':['all']}]}"
+                    .formatted(digit));
+        }
+        String prefix = admin.sendRequest("PUT /" + URLEncoder.encode("<t{now{S}}-rolled-000001>", UTF_8)
+                        + " {'aliases':{'writes':{'is_write_index':true}}}")
+                .required("index")
+                .asText()
+                .substring(0, 3);
+
+        Polling.waitUntil("the policy has rolled over three times", () -> {
+            admin.sendRequest("POST /writes/_doc {}");
+            return admin.sendRequest("GET /_alias/writes").size() > 3;
+        });
+
+        assertThat(admin.sendRequest("GET /*-rolled-*/_alias").fieldNames())
+                .toIterable()
+                .allMatch(name -> name.startsWith(prefix));
     }
 
     @Test

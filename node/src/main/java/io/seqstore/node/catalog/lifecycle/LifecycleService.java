@@ -72,6 +72,7 @@ public final class LifecycleService implements AutoCloseable {
     private final String nodeName;
     private final Catalog catalog;
     private final RolloverService rolloverService;
+    private final RolloverService.SuccessorRule successorRule;
     private final WriteBlocks writeBlocks;
     private final RepositoryReader repositoryReader;
     private final RepositoryChecks repositoryChecks;
@@ -83,6 +84,7 @@ public final class LifecycleService implements AutoCloseable {
             Settings settings,
             Catalog catalog,
             RolloverService rolloverService,
+            RolloverService.SuccessorRule successorRule,
             WriteBlocks writeBlocks,
             RepositoryReader repositoryReader) {
         this.repositoryReader = repositoryReader;
@@ -90,6 +92,7 @@ public final class LifecycleService implements AutoCloseable {
         this.nodeName = settings.get(NodeSettings.NODE_NAME);
         this.catalog = catalog;
         this.rolloverService = rolloverService;
+        this.successorRule = successorRule;
         this.writeBlocks = writeBlocks;
         long intervalMillis = settings.get(POLL_INTERVAL).toMillis();
         if (intervalMillis > 0) {
@@ -265,6 +268,7 @@ public final class LifecycleService implements AutoCloseable {
         RolloverService.Result result = rolloverService.rollOverIndex(
                 RolloverService.Request.ofPolicy(rollover.groupName(), rollover.conditions()),
                 name -> true,
+                successorRule,
                 latest -> LifecyclePlanner.requireSameRollover(
                         latest, index, rollover.groupName(), rollover.conditions()));
         if (result.isRolledOver()) {

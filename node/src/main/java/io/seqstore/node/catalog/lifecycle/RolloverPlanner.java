@@ -165,6 +165,12 @@ public final class RolloverPlanner {
             return planner.createBackingIndex(request.groupName(), defineSuccessor(request, source, templates));
         }
         String name = getProvidedName(request, source);
+        // Release 0.2.0 stored date math without checking it against the creator's role.
+        if (request.newIndexName() == null
+                && !isAllowed.test(IndexNames.resolveDateMath(name))
+                && IndexNames.findSuccessorPattern(source.name()) != null) {
+            name = IndexNames.incrementGeneration(source.name());
+        }
         while (request.newIndexName() == null
                 && isTakenByGroup(planner, IndexNames.resolveDateMath(name), request.groupName())) {
             name = IndexNames.incrementGeneration(name);

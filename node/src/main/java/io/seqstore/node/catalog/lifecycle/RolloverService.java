@@ -59,6 +59,12 @@ public final class RolloverService {
         }
     }
 
+    /** Limits the names that a rollover creates. It is consulted only once the conditions hold, so it may be expensive. */
+    @FunctionalInterface
+    public interface SuccessorRule {
+        Predicate<String> selectAllowedNames(ClusterMetadata metadata, String sourceIndexName);
+    }
+
     /** The outcome of a request. */
     public record Result(
             String oldIndexName, String newIndexName, boolean isRolledOver, Map<String, Boolean> conditions) {}
@@ -70,14 +76,18 @@ public final class RolloverService {
 
     /** Rolls over if the conditions hold. A request that loses against another starts again with the new write index. Blocks. */
     public Result rollOverIndex(Request request, Predicate<String> isAllowed) {
-        return rollOverIndex(request, isAllowed, _ -> {});
+        return rollOverIndex(request, isAllowed, (_, _) -> isAllowed, _ -> {});
     }
 
     /** @param precondition sees the metadata of each attempt and transaction, and throws to end the rollover */
-    Result rollOverIndex(Request request, Predicate<String> isAllowed, Consumer<ClusterMetadata> precondition) {
+    Result rollOverIndex(
+            Request request,
+            Predicate<String> isAllowed,
+            SuccessorRule successorRule,
+            Consumer<ClusterMetadata> precondition) {
         while (true) {
             try {
-                return attemptRollover(request, isAllowed, precondition);
+                return attemptRollover(request, isAllowed, successorRule, precondition);
             } catch (WriteIndexChangedException changed) {
                 LOGGER.debug("the write index of [{}] changed during its rollover", request.groupName);
             }
@@ -85,7 +95,10 @@ public final class RolloverService {
     }
 
     private Result attemptRollover(
-            Request request, Predicate<String> isAllowed, Consumer<ClusterMetadata> precondition) {
+            Request request,
+            Predicate<String> isAllowed,
+            SuccessorRule successorRule,
+            Consumer<ClusterMetadata> precondition) {
         ClusterMetadata metadata =
                 catalog.getMetadataAccess().fetchConfirmedMetadata().join();
         precondition.accept(metadata);
@@ -106,7 +119,11 @@ public final class RolloverService {
                 /* acceptsDataLoss= */ false,
                 planner -> {
                     precondition.accept(planner.getMetadata());
-                    RolloverPlanner.planSuccessor(planner, request, source, isAllowed);
+                    RolloverPlanner.planSuccessor(
+                            planner,
+                            request,
+                            source,
+                            successorRule.selectAllowedNames(planner.getMetadata(), source.name()));
                 });
         String successorName =
                 RolloverPlanner.findSuccessor(committed, request, source).orElseThrow(WriteIndexChangedException::new);

@@ -10,6 +10,7 @@ import io.seqstore.cli.cluster.LocalNode;
 import io.seqstore.cli.cluster.PortReservation;
 import io.seqstore.tests.http.JsonClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import org.apache.commons.io.FileUtils;
 /**
  * A temporary cluster of real processes named {@code node-1}, {@code node-2} and so on. Closing it, or the exit of
  * this JVM, kills the processes, deletes their data and moves their logs to {@code tests/target/cluster-logs}.
+ * Closing a cluster that has had no fault first runs the {@link LeakCheck}.
  */
 public final class TestCluster implements AutoCloseable {
     private static final Duration STATUS_REQUEST_TIMEOUT = Duration.ofSeconds(15);
@@ -33,6 +35,9 @@ public final class TestCluster implements AutoCloseable {
     private final LocalCluster processes;
     private final Set<String> pausedNodeNames = ConcurrentHashMap.newKeySet();
     private boolean closed;
+
+    /** False after any fault, since the contexts of a lost coordinator rightly stay until they expire. */
+    private volatile boolean isLeakCheckEnabled;
 
     /** Options of a cluster; <code>{node}</code> in a setting value or JVM option stands for the node's name. */
     public static final class Builder {
@@ -85,6 +90,15 @@ public final class TestCluster implements AutoCloseable {
             return this;
         }
 
+        /** An agent or a hosts file injects faults, and metrics behind TLS need credentials. */
+        private boolean supportsLeakCheck() {
+            return classPath.equals(System.getProperty("java.class.path"))
+                    && !settings.containsKey("security.directory")
+                    && jvmOptions.stream()
+                            .noneMatch(option ->
+                                    option.startsWith("-javaagent:") || option.startsWith("-Djdk.net.hosts.file="));
+        }
+
         /** Reserves ports and a directory without starting any process. */
         public TestCluster create() throws IOException {
             return new TestCluster(this);
@@ -96,7 +110,7 @@ public final class TestCluster implements AutoCloseable {
             try {
                 cluster.startAllNodes();
             } catch (IOException | InterruptedException | RuntimeException exception) {
-                cluster.close();
+                cluster.destroyCluster();
                 throw exception;
             }
             return cluster;
@@ -117,6 +131,9 @@ public final class TestCluster implements AutoCloseable {
         Map<String, String> settings = new LinkedHashMap<>(builder.settings);
         // Tests delete it to simulate a reboot, and it is deleted with the cluster.
         settings.putIfAbsent("path.runtime", directory + "/{node}/runtime");
+        isLeakCheckEnabled = builder.supportsLeakCheck();
+        List<String> jvmOptions = new ArrayList<>(isLeakCheckEnabled ? LeakCheck.JVM_OPTIONS : List.of());
+        jvmOptions.addAll(builder.jvmOptions);
         ClusterOptions options = new ClusterOptions(
                 builder.nodeCount,
                 builder.rackCount,
@@ -124,11 +141,11 @@ public final class TestCluster implements AutoCloseable {
                 builder.dedicatedControllers,
                 builder.heap,
                 settings,
-                builder.jvmOptions,
+                jvmOptions,
                 List.of());
         processes = LocalCluster.create(directory, options);
         processes.getNodes().forEach(node -> processes.setClassPath(node, builder.classPath));
-        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+        Runtime.getRuntime().addShutdownHook(new Thread(this::destroyCluster));
     }
 
     private static String findTestName() {
@@ -187,6 +204,7 @@ public final class TestCluster implements AutoCloseable {
 
     /** Selects the build that the node runs from its next start. */
     public void setClassPath(String name, String classPath) {
+        isLeakCheckEnabled = false;
         processes.setClassPath(getNode(name), classPath);
     }
 
@@ -207,6 +225,7 @@ public final class TestCluster implements AutoCloseable {
 
     /** Sends SIGTERM and waits for the processes to exit. */
     public void stopNodes(String... names) throws IOException, InterruptedException {
+        isLeakCheckEnabled = false;
         List<LocalNode> killedNodes = processes.stopNodes(resolveNames(names));
         if (!killedNodes.isEmpty()) {
             throw new AssertionError(killedNodes.getFirst().name() + " did not exit after SIGTERM");
@@ -215,11 +234,13 @@ public final class TestCluster implements AutoCloseable {
 
     /** Sends SIGKILL and waits for the processes to exit. */
     public void killNodes(String... names) throws IOException, InterruptedException {
+        isLeakCheckEnabled = false;
         processes.killNodes(resolveNames(names));
         List.of(names).forEach(pausedNodeNames::remove);
     }
 
     public void pauseNode(String name) throws IOException, InterruptedException {
+        isLeakCheckEnabled = false;
         pausedNodeNames.add(name);
         sendSignal(name, "STOP");
     }
@@ -277,20 +298,23 @@ public final class TestCluster implements AutoCloseable {
 
     /** Writes the stacks and locks of every thread, virtual ones included, of each running node to the output directory. */
     public void saveThreadDumps() throws IOException, InterruptedException {
-        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
         for (LocalNode node : getNodes()) {
             if (isRunning(node.name()) && !pausedNodeNames.contains(node.name())) {
-                String pid = Long.toString(getProcessId(node.name()));
                 Path file = getOutputDirectory()
                         .resolve(node.name() + ".threads.txt")
                         .toAbsolutePath();
-                Process process = new ProcessBuilder(jcmd, pid, "Thread.dump_to_file", file.toString())
-                        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                        .start();
+                Process process = startDiagnosticCommand(node.name(), "Thread.dump_to_file " + file);
                 process.waitFor(STATUS_REQUEST_TIMEOUT);
                 process.destroyForcibly();
             }
         }
+    }
+
+    Process startDiagnosticCommand(String name, String command) throws IOException {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        return new ProcessBuilder(jcmd, "-J-XX:TieredStopAtLevel=1", Long.toString(getProcessId(name)), command)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
     }
 
     private void sendSignal(String name, String signal) throws IOException, InterruptedException {
@@ -308,11 +332,28 @@ public final class TestCluster implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
+        try {
+            if (isLeakCheckEnabled
+                    && !Thread.currentThread().isInterrupted()
+                    && getNodes().stream().allMatch(node -> isRunning(node.name()))) {
+                LeakCheck.checkCluster(this);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        } finally {
+            destroyCluster();
+        }
+    }
+
+    private synchronized void destroyCluster() {
         if (closed) {
             return;
         }
         closed = true;
+        isLeakCheckEnabled = false;
         // A JUnit timeout interrupts the test thread, which must still wait for the processes to exit.
         boolean interrupted = Thread.interrupted();
         try (ports) {

@@ -1,10 +1,11 @@
 package io.seqstore.node.ingest;
 
+import io.seqstore.common.PeriodicTasks;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import org.joni.Matcher;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * timer would cost as much as a typical match.
  */
 final class MatchWatchdog {
-    private static final long POLL_INTERVAL_MILLIS = 100;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Queue<WeakReference<MatchWatchdog>> INSTANCES = new ConcurrentLinkedQueue<>();
     private static final ThreadLocal<MatchWatchdog> CURRENT = ThreadLocal.withInitial(() -> {
         MatchWatchdog watchdog = new MatchWatchdog();
@@ -23,10 +24,11 @@ final class MatchWatchdog {
     });
 
     static {
-        var _ = Executors.newSingleThreadScheduledExecutor(
-                        Thread.ofPlatform().name("match-watchdog").daemon().factory())
-                .scheduleWithFixedDelay(
-                        MatchWatchdog::interruptExpiredSearches, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(
+                Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("match-watchdog").daemon().factory()),
+                POLL_INTERVAL,
+                MatchWatchdog::interruptExpiredSearches);
     }
 
     /** Written before {@link #matcher} and read after it, so a matcher is never judged by an earlier deadline. */

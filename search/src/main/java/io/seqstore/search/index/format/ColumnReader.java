@@ -61,7 +61,7 @@ public final class ColumnReader {
 
     private final SegmentData segment;
     private final @Nullable OmittedValues omittedValues;
-    private final MappedBytes data;
+    private final VerifiedPages data;
     private final int headersOffset;
     private final int headerStride;
     private final int valueCount;
@@ -71,7 +71,7 @@ public final class ColumnReader {
 
     private byte[] packedValues = BytesRef.EMPTY_BYTES;
 
-    private boolean hasVerifiedHeaders;
+    private boolean hasPrefetchedHeaders;
     private int blockIndex = -1;
     private long minimum;
     private long mask;
@@ -101,12 +101,12 @@ public final class ColumnReader {
         mapping = column.keyCount() == 0 ? null : new KeyMapping(segment, column);
     }
 
-    /** The first call verifies the headers. A search opens readers on many segments of which it needs only the bounds in the field's entry. */
+    /** The first call prefetches the headers. A search opens readers on many segments of which it needs only the bounds in the field's entry. */
     private int getHeaderOffset(int block) {
-        if (!hasVerifiedHeaders) {
-            segment.verifyRange(
+        if (!hasPrefetchedHeaders) {
+            segment.prefetchRange(
                     headersOffset, (Math.max(0, valueCount - 1) >>> BLOCK_SHIFT) * headerStride + HEADER_BYTES);
-            hasVerifiedHeaders = true;
+            hasPrefetchedHeaders = true;
         }
         return headersOffset + block * headerStride;
     }
@@ -189,7 +189,7 @@ public final class ColumnReader {
         }
     }
 
-    /** Each load is checked against the bounds of the file, so it serves as many values as it holds. */
+    /** Each load looks up its page, so it serves as many values as it holds. */
     private void unpackValues(int firstInBlock, long[] target, int start, int end) {
         int width = bitWidth;
         long valueMask = mask;
@@ -417,7 +417,7 @@ public final class ColumnReader {
         return Long.compress(~(((lanes & otherBits) + otherBits) | lanes), highBits);
     }
 
-    /** One copy replaces a bounds and liveness check of the mapping per load. {@code startInBlock} is a multiple of 8. */
+    /** One copy replaces a page lookup per load. {@code startInBlock} is a multiple of 8. */
     private byte[] copyPackedValues(int startInBlock, int count) {
         int byteCount = SegmentInput.getPackedBytes(count, bitWidth);
         packedValues = ArrayUtil.growNoCopy(packedValues, byteCount + Long.BYTES);
@@ -608,11 +608,11 @@ public final class ColumnReader {
         int endOffset = valueCount - (block << BLOCK_SHIFT) > BLOCK_SIZE
                 ? data.getInt(headerOffset + headerStride + 16)
                 : headersOffset;
-        segment.verifyRange(dataOffset, endOffset - dataOffset);
+        segment.prefetchRange(dataOffset, endOffset - dataOffset);
         if (encoding == RUNS_ENCODING) {
             int runGroupsBytes = getRunGroupsBytes(Math.min(BLOCK_SIZE, valueCount - (block << BLOCK_SHIFT)));
             runGroupsOffset = data.getInt(dataOffset);
-            segment.verifyRange(runGroupsOffset, runGroupsBytes);
+            segment.prefetchRange(runGroupsOffset, runGroupsBytes);
             dataOffset += Integer.BYTES;
             dataOffset += runGroupsOffset == dataOffset ? runGroupsBytes : 0;
         } else if (encoding == LINEAR_ENCODING) {

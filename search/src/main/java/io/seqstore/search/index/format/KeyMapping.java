@@ -9,7 +9,7 @@ final class KeyMapping {
     /** A block with a wider range of keys has the bounds of the whole column. */
     private static final int MAX_BOUNDED_KEY_COUNT = 64;
 
-    private final MappedBytes data;
+    private final VerifiedPages data;
     private final FieldEntry.Column column;
     private final int offset;
     private final int bitWidth;
@@ -21,7 +21,7 @@ final class KeyMapping {
         offset = column.mappingOffset();
         bitWidth = SegmentInput.getBitWidth(column.maximum());
         mask = (int) SegmentInput.getMask(bitWidth);
-        segment.verifyRange(offset, SegmentInput.getPackedBytes(column.keyCount(), bitWidth));
+        segment.prefetchRange(offset, SegmentInput.getPackedBytes(column.keyCount(), bitWidth));
     }
 
     /** Writes the ordinal of each key, and returns the column that has them in place of the values of {@code keyColumn}. */

@@ -74,7 +74,7 @@ public final class KeywordHashes {
     /** The first bytes have the bits below 256, and all bytes the bits from there. */
     private BitSet readByteSets() {
         byte[] bits = new byte[2 * BYTE_VALUE_COUNT / Byte.SIZE];
-        segment.verifyRange(hashes.byteSetsOffset(), bits.length);
+        segment.prefetchRange(hashes.byteSetsOffset(), bits.length);
         segment.data.copyBytes(hashes.byteSetsOffset(), bits, 0, bits.length);
         return BitSet.valueOf(bits);
     }

@@ -1,19 +1,16 @@
 package io.seqstore.search.index.format;
 
 import io.seqstore.common.MemoryAdvice;
+import io.seqstore.common.wire.LittleEndian;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 
 /**
- * Unaligned little-endian reads of a mapped file. After SIGBUS in one of these, the JVM throws
- * {@link InternalError} at the thread's next safepoint. In a checksum intrinsic or native code it aborts, so the mapping
- * is not exposed.
+ * Copies ranges of a mapped file. After SIGBUS in such a copy, the JVM throws {@link InternalError} at the thread's next
+ * safepoint. It aborts after one in a checksum intrinsic, in native code, or in a load that the JIT compiler has merged
+ * into another instruction, so this class offers no other access.
  */
 final class MappedBytes {
-    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-
     private final MemorySegment memory;
 
     MappedBytes(MemorySegment memory) {
@@ -26,16 +23,10 @@ final class MappedBytes {
         MemoryAdvice.prefetchRange(memory, offset, length);
     }
 
-    byte getByte(int offset) {
-        return memory.get(ValueLayout.JAVA_BYTE, offset);
-    }
-
-    int getInt(int offset) {
-        return memory.get(INT, offset);
-    }
-
-    long getLong(int offset) {
-        return memory.get(LONG, offset);
+    int copyInt(int offset) {
+        byte[] bytes = new byte[Integer.BYTES];
+        copyBytes(offset, bytes, 0, Integer.BYTES);
+        return LittleEndian.getInt(bytes, 0);
     }
 
     void copyBytes(int offset, byte[] target, int targetOffset, int length) {

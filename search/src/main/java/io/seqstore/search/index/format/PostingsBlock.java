@@ -33,11 +33,11 @@ final class PostingsBlock {
     int termImpact;
 
     private final SegmentData segment;
-    private final MappedBytes data;
+    private final VerifiedPages data;
     private final SegmentInput input;
     private int[] unpacked = IntsRef.EMPTY_INTS;
     private int endOffset;
-    private int verifiedOffset;
+    private int prefetchedOffset;
     private int bodyOffset;
     private int gapsOffset;
     private int frequenciesOffset;
@@ -63,7 +63,7 @@ final class PostingsBlock {
     void reset(PostingsEntry term) {
         input.offset = term.offset;
         endOffset = term.offset + term.length;
-        verifiedOffset = term.offset;
+        prefetchedOffset = term.offset;
         termImpact = term.impact;
         lastDocument = 0;
         if (!readNextBlock()) {
@@ -76,7 +76,7 @@ final class PostingsBlock {
         if (input.offset == endOffset) {
             return false;
         }
-        verifyUpTo(Math.min(endOffset, input.offset + MAX_HEADER_BYTES));
+        prefetchUpTo(Math.min(endOffset, input.offset + MAX_HEADER_BYTES));
         int code = input.readVarInt();
         if ((code & 1) != 0) {
             setSingleOccurrence(lastDocument + (code >>> 1), input.readVarInt());
@@ -104,7 +104,7 @@ final class PostingsBlock {
                 gapsOffset + getPackedBytes(storedGapCount < 0 ? documentCount - 1 : storedGapCount, gapBits);
         positionsOffset = frequenciesOffset + getPackedBytes(documentCount, frequencyBits);
         input.offset = positionsOffset + getPackedBytes(occurrenceCount, positionBits);
-        verifyUpTo(input.offset);
+        prefetchUpTo(input.offset);
         return true;
     }
 
@@ -226,10 +226,10 @@ final class PostingsBlock {
         segment.copyBytes(bodyOffset, input.offset - bodyOffset, target);
     }
 
-    private void verifyUpTo(int offset) {
-        if (offset > verifiedOffset) {
-            segment.verifyRange(verifiedOffset, offset - verifiedOffset);
-            verifiedOffset = (offset + SegmentData.PAGE_BYTES - 1) & -SegmentData.PAGE_BYTES;
+    private void prefetchUpTo(int offset) {
+        if (offset > prefetchedOffset) {
+            segment.prefetchRange(prefetchedOffset, offset - prefetchedOffset);
+            prefetchedOffset = (offset + SegmentData.PAGE_BYTES - 1) & -SegmentData.PAGE_BYTES;
         }
     }
 

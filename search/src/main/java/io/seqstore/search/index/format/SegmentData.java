@@ -12,7 +12,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes of a segment file. Thread-safe. Readers verify each page before its first use, so corrupt bytes are not
+ * The bytes of a segment file. Thread-safe. Readers decode verified copies of its pages, so corrupt bytes are not
  * served, and opening a segment does not read all of it.
  */
 public final class SegmentData {
@@ -25,10 +25,10 @@ public final class SegmentData {
 
     private static final int TRAILER_BYTES = 12;
     private static final int MAX_SCAN_RUN_PAGES = 128;
-    private static final ThreadLocal<byte[]> PAGE_BUFFERS = ThreadLocal.withInitial(() -> new byte[PAGE_BYTES]);
 
-    final MappedBytes data;
+    final VerifiedPages data;
 
+    private final MappedBytes file;
     private final Function<String, CorruptDataException> corruptionReporter;
     private final int contentBytes;
 
@@ -41,26 +41,23 @@ public final class SegmentData {
 
     private record Remote(Outline outline, RangeLoader loader) {}
 
-    /** Shared without synchronization: a lost update only repeats a verification. */
-    private final boolean[] verifiedPages;
-
     /** The pages that have been requested from the disk once. Every search verifies a page, but only the first prefetches it. */
     private final boolean[] prefetchedPages;
 
     /** {@code corruptionReporter} receives the description of a defect, and returns the exception to throw. */
     public SegmentData(MemorySegment memory, Function<String, CorruptDataException> corruptionReporter) {
-        data = new MappedBytes(memory);
+        file = new MappedBytes(memory);
         this.corruptionReporter = corruptionReporter;
-        int trailerOffset = data.getLength() - TRAILER_BYTES;
-        contentBytes = trailerOffset < 0 ? 0 : data.getInt(trailerOffset);
+        int trailerOffset = file.getLength() - TRAILER_BYTES;
+        contentBytes = trailerOffset < 0 ? 0 : file.copyInt(trailerOffset);
         int pageCount = Math.ceilDiv(contentBytes, PAGE_BYTES);
         if (contentBytes < Integer.BYTES
                 || contentBytes + pageCount * Integer.BYTES != trailerOffset
-                || data.getInt(trailerOffset + 4) != FORMAT_VERSION
-                || data.getInt(trailerOffset + 8) != MAGIC) {
+                || file.copyInt(trailerOffset + 4) != FORMAT_VERSION
+                || file.copyInt(trailerOffset + 8) != MAGIC) {
             throw corruptionReporter.apply("no trailer of formatVersion=" + FORMAT_VERSION);
         }
-        verifiedPages = new boolean[pageCount];
+        data = new VerifiedPages(contentBytes, this::readPage);
         prefetchedPages = new boolean[pageCount];
         remote = null;
     }
@@ -74,12 +71,12 @@ public final class SegmentData {
         this(new MappedBytes(memory), new Remote(outline, loader), corruptionReporter);
     }
 
-    private SegmentData(MappedBytes data, Remote remote, Function<String, CorruptDataException> corruptionReporter) {
-        this.data = data;
+    private SegmentData(MappedBytes file, Remote remote, Function<String, CorruptDataException> corruptionReporter) {
+        this.file = file;
         this.remote = remote;
         this.corruptionReporter = corruptionReporter;
         contentBytes = remote.outline.contentBytes;
-        verifiedPages = new boolean[Math.ceilDiv(contentBytes, PAGE_BYTES)];
+        data = new VerifiedPages(contentBytes, this::readPage);
         prefetchedPages = new boolean[0];
     }
 
@@ -89,7 +86,7 @@ public final class SegmentData {
 
     /** Returns a reader of the same bytes that tells {@code loader} which ranges it uses. */
     public SegmentData withLoader(RangeLoader loader) {
-        return new SegmentData(data, new Remote(readOutline(), loader), corruptionReporter);
+        return new SegmentData(file, new Remote(readOutline(), loader), corruptionReporter);
     }
 
     /** Returns null for a local file. */
@@ -98,13 +95,13 @@ public final class SegmentData {
     }
 
     public int getSizeBytes() {
-        return data.getLength();
+        return file.getLength();
     }
 
     /** Detects a truncation of the open file, after which its last page reads as zeros without a signal. */
     public void verifyLength() {
-        if (remote == null && data.getInt(data.getLength() - Integer.BYTES) != MAGIC) {
-            throw reportCorruption("it no longer ends with its trailer at length=" + data.getLength());
+        if (remote == null && file.copyInt(file.getLength() - Integer.BYTES) != MAGIC) {
+            throw reportCorruption("it no longer ends with its trailer at length=" + file.getLength());
         }
     }
 
@@ -120,44 +117,60 @@ public final class SegmentData {
 
     private byte[] readFieldDirectory() {
         int end = contentBytes - Integer.BYTES;
-        verifyRange(end, Integer.BYTES);
         int offset = data.getInt(end);
-        verifyRange(offset, end - offset);
         byte[] directory = new byte[end - offset];
         data.copyBytes(offset, directory, 0, directory.length);
         return directory;
     }
 
-    /** Makes readers verify every page again, since a page can be evicted and read back damaged. */
+    /** Makes readers copy and verify every page again, so that the next search reports damage to the file. */
     public void expireVerification() {
-        Arrays.fill(verifiedPages, false);
+        data.dropPages();
     }
 
     /** {@code progressListener} receives the byte count of each page. */
     public void verifyAllPages(LongConsumer progressListener) {
-        for (int page = 0; page < verifiedPages.length; page++) {
-            verifyPage(page, page);
+        byte[] buffer = new byte[PAGE_BYTES];
+        for (int page = 0; page < Math.ceilDiv(contentBytes, PAGE_BYTES); page++) {
+            readPage(page, buffer, 0);
             progressListener.accept(PAGE_BYTES);
         }
     }
 
-    /** Appends a range of the file, which is verified first, to {@code target}. */
+    /** Appends a range of the file to {@code target}. Only its part after the content, which has the checksums, is not verified. */
     public void copyBytes(int offset, int length, WireWriter target) {
-        if (offset < contentBytes) {
-            verifyRange(offset, Math.min(length, contentBytes - offset));
+        int fileToTarget = target.reserveBytes(length) - offset;
+        int end = offset + length;
+        int contentEnd = Math.min(end, contentBytes);
+        int start = offset;
+        while (start < contentEnd) {
+            int byteCount = Math.min(contentEnd - start, PAGE_BYTES - start % PAGE_BYTES);
+            if (byteCount == PAGE_BYTES) {
+                readPage(start >> PAGE_SHIFT, target.getBuffer(), fileToTarget + start);
+            } else {
+                data.copyBytes(start, target.getBuffer(), fileToTarget + start, byteCount);
+            }
+            start += byteCount;
         }
-        int targetOffset = target.reserveBytes(length);
-        data.copyBytes(offset, target.getBuffer(), targetOffset, length);
+        if (start < end) {
+            file.copyBytes(start, target.getBuffer(), fileToTarget + start, end - start);
+        }
     }
 
-    void verifyRange(int offset, int length) {
-        int lastPage = (offset + length - 1) >> PAGE_SHIFT;
+    /** Announces reads of a range, so that an archive fetches its pages in one request. */
+    void prefetchRange(int offset, int length) {
+        if (remote == null) {
+            return;
+        }
+        int lastPage = Math.max(offset, offset + length - 1) >> PAGE_SHIFT;
         int page = offset >> PAGE_SHIFT;
-        do {
-            if (!verifiedPages[page]) {
-                verifyPage(page, lastPage);
-            }
-        } while (page++ < lastPage);
+        while (page <= lastPage && data.isLoaded(page)) {
+            page++;
+        }
+        if (page <= lastPage) {
+            int start = page << PAGE_SHIFT;
+            remote.loader.loadRange(start, Math.min((lastPage - page + 1) << PAGE_SHIFT, contentBytes - start));
+        }
     }
 
     /** Reads the page at once, and after a run of prefetched pages, which suggests a scan, as many further ones. */
@@ -168,27 +181,38 @@ public final class SegmentData {
         }
         int endPage = Math.min(prefetchedPages.length, page + Math.max(1, runLength));
         Arrays.fill(prefetchedPages, page, endPage, true);
-        data.prefetchRange(page << PAGE_SHIFT, (endPage - page) << PAGE_SHIFT);
+        file.prefetchRange(page << PAGE_SHIFT, (endPage - page) << PAGE_SHIFT);
     }
 
-    /** @param lastPage the end of the range that the caller needs, which an archive fetches together */
-    private void verifyPage(int page, int lastPage) {
+    private int getPageLength(int page) {
+        return Math.min(PAGE_BYTES, contentBytes - (page << PAGE_SHIFT));
+    }
+
+    private byte[] readPage(int page) {
+        byte[] bytes = new byte[getPageLength(page)];
+        readPage(page, bytes, 0);
+        return bytes;
+    }
+
+    /** Copies a page into {@code target}, and verifies that copy. */
+    private void readPage(int page, byte[] target, int targetOffset) {
         int offset = page << PAGE_SHIFT;
-        int length = Math.min(PAGE_BYTES, contentBytes - offset);
+        int length = getPageLength(page);
         if (remote != null) {
-            remote.loader.loadRange(
-                    offset, Math.min(Math.max(1, lastPage - page + 1) << PAGE_SHIFT, contentBytes - offset));
+            remote.loader.loadRange(offset, length);
             remote.loader.loadRange(contentBytes + page * Integer.BYTES, Integer.BYTES);
         } else if (!prefetchedPages[page]) {
             prefetchPages(page);
         }
-        byte[] bytes = PAGE_BUFFERS.get();
-        data.copyBytes(offset, bytes, 0, length);
-        int actual = Checksums.computeCrc32c(bytes, 0, length);
-        int expected = data.getInt(contentBytes + page * Integer.BYTES);
-        verifiedPages[page] = actual == expected;
-        if (actual != expected) {
-            throw reportCorruption("checksum=" + actual + " at offset=" + offset + ", expected " + expected);
+        try {
+            file.copyBytes(offset, target, targetOffset, length);
+            int expected = file.copyInt(contentBytes + page * Integer.BYTES);
+            int actual = Checksums.computeCrc32c(target, targetOffset, length);
+            if (actual != expected) {
+                throw reportCorruption("checksum=" + actual + " at offset=" + offset + ", expected " + expected);
+            }
+        } catch (InternalError e) {
+            throw reportCorruption("the page at offset=" + offset + " is unreadable: " + e.getMessage());
         }
     }
 }

@@ -2,14 +2,14 @@ package io.seqstore.search.index.format;
 
 import io.seqstore.common.wire.LittleEndian;
 
-/** A cursor over a mapped segment. Word loads may pass the end of a value, since the file's trailer always follows. */
+/** A cursor over a segment. Word loads may pass the end of a value. */
 final class SegmentInput {
     static final int MAX_UNALIGNED_BITS = 56;
 
-    final MappedBytes data;
+    final VerifiedPages data;
     int offset;
 
-    SegmentInput(MappedBytes data) {
+    SegmentInput(VerifiedPages data) {
         this.data = data;
     }
 
@@ -28,7 +28,7 @@ final class SegmentInput {
     }
 
     /** Returns the packed value at {@code index} in its low bits; the caller applies the mask. */
-    static long readPacked(MappedBytes data, int packedOffset, int index, int bitWidth) {
+    static long readPacked(VerifiedPages data, int packedOffset, int index, int bitWidth) {
         int bitIndex = index * bitWidth;
         return data.getLong(packedOffset + (bitIndex >>> 3)) >>> (bitIndex & 7);
     }
@@ -40,7 +40,7 @@ final class SegmentInput {
     }
 
     /** Decodes {@code count} packed values. {@code target} needs room for 7 more. */
-    static void unpackValues(MappedBytes data, int packedOffset, int count, int bitWidth, int[] target) {
+    static void unpackValues(VerifiedPages data, int packedOffset, int count, int bitWidth, int[] target) {
         int mask = (int) getMask(bitWidth);
         if (bitWidth > Byte.SIZE) {
             for (int index = 0; index < count; index++) {

@@ -12,7 +12,7 @@ final class SortedListCursor {
     private static final int HEADER_BYTES = 13;
 
     private final SegmentData segment;
-    private final MappedBytes data;
+    private final VerifiedPages data;
     private final FieldEntry.SortedList list;
     private final int blockCount;
 
@@ -121,7 +121,7 @@ final class SortedListCursor {
 
     private int getHeaderOffset(int blockNumber) {
         int offset = list.headersOffset() + blockNumber * HEADER_BYTES;
-        segment.verifyRange(offset, HEADER_BYTES);
+        segment.prefetchRange(offset, HEADER_BYTES);
         return offset;
     }
 
@@ -136,8 +136,8 @@ final class SortedListCursor {
         int lowsOffset = data.getInt(headerOffset + Long.BYTES);
         int lowBits = data.getByte(headerOffset + Long.BYTES + Integer.BYTES);
         int endOffset = last ? list.headersOffset() : data.getInt(headerOffset + HEADER_BYTES + Long.BYTES);
-        segment.verifyRange(lowsOffset, endOffset - lowsOffset);
-        // One copy replaces a bounds and liveness check of the mapping per value.
+        segment.prefetchRange(lowsOffset, endOffset - lowsOffset);
+        // One copy replaces a page lookup per value.
         data.copyBytes(lowsOffset, encoded, 0, endOffset - lowsOffset);
         int highsOffset = SegmentInput.getPackedBytes(length, lowBits);
         long mask = SegmentInput.getMask(lowBits);

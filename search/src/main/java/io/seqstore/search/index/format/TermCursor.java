@@ -36,7 +36,7 @@ public final class TermCursor extends BaseTermsEnum {
     final SegmentData segment;
     final FieldEntry field;
 
-    private final MappedBytes data;
+    private final VerifiedPages data;
     private final SegmentInput input;
     private final boolean text;
     private final int indexOffset;
@@ -292,14 +292,14 @@ public final class TermCursor extends BaseTermsEnum {
 
     private int getIndexEntryOffset(int block) {
         int offset = indexOffset + block * indexEntryBytes;
-        segment.verifyRange(offset, indexEntryBytes);
+        segment.prefetchRange(offset, indexEntryBytes);
         return offset;
     }
 
     private void loadBlock(int block) {
         int entryOffset = getIndexEntryOffset(block);
         int blockOffset = data.getInt(entryOffset + Long.BYTES);
-        segment.verifyRange(blockOffset, data.getInt(entryOffset + Long.BYTES + Integer.BYTES));
+        segment.prefetchRange(blockOffset, data.getInt(entryOffset + Long.BYTES + Integer.BYTES));
         input.offset = blockOffset;
         entry.nextPostingsOffset = blockOffset - input.readVarInt();
         dictionaryNumber = input.readVarInt();
@@ -333,7 +333,7 @@ public final class TermCursor extends BaseTermsEnum {
             int tableOffset = indexOffset
                     + Math.ceilDiv(termCount, 1 << blockShift) * indexEntryBytes
                     + dictionaryNumber * Integer.BYTES;
-            segment.verifyRange(tableOffset, Integer.BYTES);
+            segment.prefetchRange(tableOffset, Integer.BYTES);
             dictionaryOffset = data.getInt(tableOffset);
         }
         int reference;
@@ -343,7 +343,7 @@ public final class TermCursor extends BaseTermsEnum {
             int fragmentOffset =
                     dictionaryOffset + ((reference >>> FRAGMENT_OFFSET_SHIFT) & (FragmentDictionary.CAPACITY - 1));
             reserveBytes(MAX_FRAGMENT_LENGTH + MAX_LITERAL_LENGTH);
-            segment.verifyRange(fragmentOffset, fragmentLength);
+            segment.prefetchRange(fragmentOffset, fragmentLength);
             appendBytes(fragmentOffset, fragmentLength);
             appendLiteral(
                     (reference >>> LITERAL_LENGTH_SHIFT) & MAX_LITERAL_LENGTH, (reference & HEX_LITERAL_FLAG) != 0);

@@ -32,7 +32,7 @@ public final class MappedReads {
 
     private static void runVerified(List<SegmentLeaf> segments, IORunnable action) throws IOException {
         for (SegmentLeaf leaf : segments) {
-            // A mapped page can be damaged at any time, so each action verifies the pages that it reads.
+            // Each action reads its pages from the file again, so that damage starts a rebuild early.
             leaf.segment.forEachFile(SegmentData::expireVerification);
         }
         try {

@@ -471,7 +471,8 @@ final class CopyPipeline implements DerivedData {
                         pipeline.tails::addRetainedBytes,
                         pipeline.buildMemory,
                         pipeline.diskBudget,
-                        MappingBudget.PROCESS));
+                        MappingBudget.PROCESS,
+                        pipeline.settings.dataDirectory()));
         return () -> {
             lifecycle.installIndex(loaded);
             long stableSeqNo = source.history().getStableCheckpoint();

@@ -3,6 +3,7 @@ package io.seqstore.node.indexing;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
@@ -18,7 +19,8 @@ public record IndexingSettings(
         long tailBytes,
         Duration maxDelay,
         Duration backlogLimit,
-        boolean shareSegments) {
+        boolean shareSegments,
+        Path dataDirectory) {
     /**
      * The heap that all indexing threads together may use for segments under construction. The open tails may take
      * another quarter to half of it.
@@ -63,6 +65,7 @@ public record IndexingSettings(
                 Math.max(memoryBytes / 4, memoryBytes / 2 - TAIL_RESERVE_BYTES),
                 settings.get(MAX_DELAY),
                 settings.get(BACKLOG_LIMIT),
-                settings.get(SHARE_SEGMENTS));
+                settings.get(SHARE_SEGMENTS),
+                settings.get(NodeSettings.PATH_DATA));
     }
 }

@@ -2,10 +2,11 @@ package io.seqstore.node.search;
 
 import io.seqstore.search.task.SearchTask;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,10 +57,10 @@ final class SearchContext {
         expiryNanos = System.nanoTime() + keepAlive.toNanos();
     }
 
-    /** Lets the context outlive its request. {@code reserver} takes the heap bytes of the views, and may throw status 429. */
-    synchronized void retainViews(LongFunction<SearchContexts.Reservation> reserver) {
+    /** Lets the context outlive its request. {@code reserver} charges the views, and may throw status 429. */
+    synchronized void retainViews(Function<Collection<ShardView>, SearchContexts.Reservation> reserver) {
         if (reservation == null) {
-            reservation = reserver.apply(BYTES_PER_SHARD * viewsByShardIndex.size());
+            reservation = reserver.apply(viewsByShardIndex.values());
         }
         isRetained = true;
     }

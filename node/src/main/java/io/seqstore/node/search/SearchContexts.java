@@ -6,6 +6,7 @@ import io.seqstore.search.task.SearchTask;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,7 @@ final class SearchContexts {
     private final SharedQuota scrollQuota;
 
     private final SharedQuota queueQuota;
+    private final RetainedViewMemory viewMemory;
 
     SearchContexts(int queueSize, int maxScrollCount, long memoryLimitBytes) {
         queueQuota = new SharedQuota(queueSize, "queued searches", SearchSettings.QUEUE_SIZE.key());
@@ -45,6 +47,8 @@ final class SearchContexts {
                 memoryLimitBytes, "bytes in scrolls and points in time", SearchSettings.MEMORY_LIMIT.key());
         pointInTimeQuota = new SharedQuota(maxScrollCount, "open points in time", countKey);
         scrollQuota = new SharedQuota(maxContextCount, "scrolls with open views", countKey);
+        // The other half remains for the pages of these scrolls, and for other searches.
+        viewMemory = new RetainedViewMemory(memoryLimitBytes / 2, heapQuota, new SearchTask(budget, Duration.ZERO));
     }
 
     static StoreException createMissingError(Object id) {
@@ -123,12 +127,28 @@ final class SearchContexts {
         }
     }
 
+    private Reservation reserveViews(SharedQuota countQuota, String owner, Collection<ShardView> views) {
+        Map<Object, Long> bytesByObject = new HashMap<>();
+        views.forEach(view -> view.view().forEachRetainedObject(bytesByObject::put));
+        Reservation retention = reserveRetention(countQuota, owner, SearchContext.BYTES_PER_SHARD * views.size());
+        try {
+            Reservation objects = viewMemory.reserveObjects(owner, bytesByObject);
+            return () -> {
+                objects.close();
+                retention.close();
+            };
+        } catch (StoreException e) {
+            retention.close();
+            throw e;
+        }
+    }
+
     void retainAsScroll(SearchContext context, String owner) {
-        context.retainViews(heapBytes -> reserveRetention(scrollQuota, owner, heapBytes));
+        context.retainViews(views -> reserveViews(scrollQuota, owner, views));
     }
 
     void retainAsPointInTime(SearchContext context, Duration keepAlive, String owner) {
-        context.retainViews(heapBytes -> reserveRetention(pointInTimeQuota, owner, heapBytes));
+        context.retainViews(views -> reserveViews(pointInTimeQuota, owner, views));
         context.isPointInTime = true;
         context.setKeepAlive(keepAlive);
     }

@@ -70,7 +70,7 @@ public final class ArchivedIndex implements Closeable {
             throws IOException {
         this.source = source;
         this.blob = blob;
-        directory = new IndexDirectory(scratchPath, source, diskBudget, MappingBudget.PROCESS);
+        directory = new IndexDirectory(scratchPath, scratchPath, source, diskBudget, MappingBudget.PROCESS);
         WireReader reader = new WireReader(description);
         long maxSeqNo = reader.readLong();
         try (SegmentReferences references = new SegmentReferences()) {

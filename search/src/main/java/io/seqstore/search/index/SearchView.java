@@ -1,5 +1,6 @@
 package io.seqstore.search.index;
 
+import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.index.segment.MappedReads;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.index.segment.SourceStore;
@@ -12,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SearchView implements AutoCloseable {
     private static final SearchField SEQ_NO_FIELD = new SearchField(MappedFields.SEQ_NO);
+
+    /** A leaf's context, and its entries in the lists of a state and its searcher. */
+    private static final long BYTES_PER_LEAF = 160;
 
     private final IndexSearcher searcher;
     private final ViewFields fields;
@@ -102,6 +107,19 @@ public final class SearchView implements AutoCloseable {
                 MappedReads.runGuarded(segments, action);
                 return null;
             });
+        }
+    }
+
+    /** Passes each object that a later version of the index can replace, with its heap bytes. Other views may have the same objects. */
+    public void forEachRetainedObject(ObjLongConsumer<Object> consumer) {
+        if (getReader() instanceof ShardIndexState state) {
+            consumer.accept(state, BYTES_PER_LEAF * state.readers.size());
+            for (IndexLeaf leaf : state.readers) {
+                long byteCount = leaf.estimateVersionBytes();
+                if (byteCount > 0) {
+                    consumer.accept(leaf, byteCount);
+                }
+            }
         }
     }
 

@@ -37,7 +37,8 @@ public final class ShardIndex implements Closeable {
     /** Opens the last commit in {@code path}, or an empty index. The directory is created when it is first needed. */
     public ShardIndex(Path path, OperationSource source, IndexResources resources) throws IOException {
         this.source = source;
-        directory = new IndexDirectory(path, source, resources.diskBudget(), resources.mappingBudget());
+        directory = new IndexDirectory(
+                path, resources.dataDirectory(), source, resources.diskBudget(), resources.mappingBudget());
         rangeIndexer = new RangeIndexer(directory, source, resources, verifier);
         store = new IndexStateStore(directory, source, verifier);
         stagedFiles = new StagedFiles(directory);

@@ -99,6 +99,24 @@ class FileBudgetsTest {
     }
 
     @Test
+    void viewOfAClosedIndexRestoresTermsIntoABudgetedFile() throws IOException {
+        Shard shard = createShard(1, HASHED_DOCUMENT_COUNT);
+        try (SearchView view = shard.index.acquireView()) {
+            shard.index.close();
+            IOUtils.rm(directory.resolve("s0"));
+            setFreeBytes(FLOOD_STAGE_BYTES + 1000);
+            assertThatThrownBy(() -> view.runGuarded(() -> openValues(view).getValueCount()))
+                    .hasMessageContaining("flood stage");
+
+            setFreeBytes(RESUMPTION_BYTES);
+            view.runGuarded(() -> assertThat(openValues(view).getValueCount()).isEqualTo(HASHED_DOCUMENT_COUNT));
+
+            assertThat(mappingBudget.describeUsage()).startsWith("mapped_files=2 ");
+            assertThat(directory).isEmptyDirectory();
+        }
+    }
+
+    @Test
     void mergeWaitsForSpaceAboveTheFloodStage() throws IOException {
         Shard shard = createShard(32, 1);
         setFreeBytes(RESUMPTION_BYTES);
@@ -173,7 +191,13 @@ class FileBudgetsTest {
     private Shard createShard(int segmentCount, int documentsPerSegment) throws IOException {
         MemoryOperationSource history = new MemoryOperationSource("{\"properties\":{\"id\":{\"type\":\"keyword\"}}}");
         var resources = new IndexResources(
-                64 << 20, Runnable::run, _ -> {}, new BuildMemory(Long.MAX_VALUE), diskBudget, mappingBudget);
+                64 << 20,
+                Runnable::run,
+                _ -> {},
+                new BuildMemory(Long.MAX_VALUE),
+                diskBudget,
+                mappingBudget,
+                directory);
         Shard shard = new Shard(history, new ShardIndex(directory.resolve("s" + indices.size()), history, resources));
         indices.add(shard.index);
         for (int count = 0; count < segmentCount; count++) {

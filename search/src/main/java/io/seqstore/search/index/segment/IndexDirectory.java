@@ -1,5 +1,10 @@
 package io.seqstore.search.index.segment;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.DiskBudget;
 import io.seqstore.common.FileLookups;
@@ -13,6 +18,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -49,6 +55,7 @@ public final class IndexDirectory {
     record MappedData(SegmentData data, Runnable unmapper) {}
 
     private final Path path;
+    private final Path fallbackDirectory;
     private final DiskBudget diskBudget;
     private final MappingBudget mappingBudget;
     private final @Nullable SourceStore sources;
@@ -58,13 +65,19 @@ public final class IndexDirectory {
 
     /** For a caller that neither searches nor merges hashed keywords. */
     public IndexDirectory(Path path) {
-        this(path, null, DiskBudget.createUnlimited(), MappingBudget.PROCESS);
+        this(path, path, null, DiskBudget.createUnlimited(), MappingBudget.PROCESS);
     }
 
+    /** @param fallbackDirectory exists on the same disk, and takes the files that searches derive after {@link #close} */
     public IndexDirectory(
-            Path path, @Nullable SourceStore sources, DiskBudget diskBudget, MappingBudget mappingBudget) {
+            Path path,
+            Path fallbackDirectory,
+            @Nullable SourceStore sources,
+            DiskBudget diskBudget,
+            MappingBudget mappingBudget) {
         this.sources = sources;
         this.path = path;
+        this.fallbackDirectory = fallbackDirectory;
         this.diskBudget = diskBudget;
         this.mappingBudget = mappingBudget;
     }
@@ -93,20 +106,38 @@ public final class IndexDirectory {
         });
     }
 
-    /** Stores the bytes of a segment, without syncing them, and opens it. */
+    /** Stores the bytes of a segment, without syncing them, and opens it. A failure to write leaves no file. */
     public SegmentLeaf addSegment(SegmentInfo info, IOConsumer<OutputStream> contents) throws IOException {
-        writeFile(info.fileName(), FileUse.SEGMENT, contents);
+        try (OutputStream stream = createFile(info.fileName())) {
+            contents.accept(new BudgetedStream(stream, FileUse.SEGMENT));
+        } catch (IOException | RuntimeException e) {
+            deleteFile(info.fileName());
+            throw e;
+        }
         return openSegment(info, null);
     }
 
-    /** A failure leaves no file. */
-    void writeFile(String fileName, FileUse use, IOConsumer<OutputStream> contents) throws IOException {
-        try (OutputStream stream = createFile(fileName)) {
-            contents.accept(new BudgetedStream(stream, use));
+    /** Writes and maps a file that the result's {@code unmapper} deletes. A failure leaves no file. */
+    MappedData writeTemporaryFile(String fileName, FileUse use, IOConsumer<OutputStream> contents) throws IOException {
+        try (FileChannel channel = createTemporaryFile(fileName, use)) {
+            contents.accept(new BudgetedStream(Channels.newOutputStream(channel), use));
+            MappedData mapped = mapFile(channel, fileName, use);
+            return new MappedData(mapped.data, () -> {
+                mapped.unmapper.run();
+                discardFile(fileName);
+            });
         } catch (IOException | RuntimeException e) {
-            deleteFile(fileName);
+            discardFile(fileName);
             throw e;
         }
+    }
+
+    /** A view that outlives this directory, as a scroll after a move, gets a file that only its mapping keeps in existence. */
+    private synchronized FileChannel createTemporaryFile(String fileName, FileUse use) throws IOException {
+        if (closed && use == FileUse.CACHE) {
+            return FileChannel.open(fallbackDirectory.resolve(fileName), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+        }
+        return FileChannel.open(resolveNewFile(fileName), CREATE_NEW, READ, WRITE);
     }
 
     /** Leaves the file to the next opening, which deletes it, if this directory is closed or the deletion fails. */
@@ -116,16 +147,16 @@ public final class IndexDirectory {
         }
     }
 
-    boolean isClosed() {
-        return closed;
-    }
-
     public SegmentLeaf openSegment(SegmentInfo info, @Nullable FixedBitSet liveDocuments) throws IOException {
-        MappedData mapped = mapFile(info.fileName(), FileUse.SEGMENT);
-        return new SegmentLeaf(new Segment(this, info, mapped.data, mapped.unmapper), liveDocuments);
+        try (FileChannel channel = FileChannel.open(path.resolve(info.fileName()))) {
+            MappedData mapped = mapFile(channel, info.fileName(), FileUse.SEGMENT);
+            return new SegmentLeaf(new Segment(this, info, mapped.data, mapped.unmapper), liveDocuments);
+        } catch (NoSuchFileException _) {
+            throw reportCorruption(info.fileName(), "it is missing");
+        }
     }
 
-    MappedData mapFile(String fileName, FileUse use) throws IOException {
+    private MappedData mapFile(FileChannel channel, String fileName, FileUse use) throws IOException {
         if (!mappingBudget.tryAddMapping()) {
             String reason = "the node maps too many files: " + mappingBudget.describeUsage();
             if (use == FileUse.CACHE) {
@@ -138,12 +169,9 @@ public final class IndexDirectory {
             arena.close();
             mappingBudget.removeMapping();
         };
-        try (FileChannel channel = FileChannel.open(path.resolve(fileName))) {
+        try {
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
             return new MappedData(new SegmentData(bytes, defect -> reportCorruption(fileName, defect)), unmapper);
-        } catch (NoSuchFileException _) {
-            unmapper.run();
-            throw reportCorruption(fileName, "it is missing");
         } catch (IOException | RuntimeException | InternalError e) {
             unmapper.run();
             throw e;
@@ -235,12 +263,17 @@ public final class IndexDirectory {
     }
 
     private synchronized OutputStream createFile(String fileName) throws IOException {
+        return Files.newOutputStream(resolveNewFile(fileName));
+    }
+
+    /** The caller holds the monitor until it has created the file. */
+    private Path resolveNewFile(String fileName) throws IOException {
         ensureOpen();
         if (!created) {
             Files.createDirectories(path);
             created = true;
         }
-        return Files.newOutputStream(path.resolve(fileName));
+        return path.resolve(fileName);
     }
 
     private final class BudgetedStream extends FilterOutputStream {

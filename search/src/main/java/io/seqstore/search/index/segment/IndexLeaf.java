@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** A segment or the open tail of a shard's index, as a Lucene reader. It declares absent the features that neither has. */
 public abstract class IndexLeaf extends LeafReader {
     private static final LeafMetaData METADATA = new LeafMetaData(Version.LATEST.major, Version.LATEST, null, false);
+    private static final long READER_BYTES = 256;
 
     protected static FieldInfo createFieldInfo(String name, int number, FieldLayout layout) {
         IndexOptions indexOptions = switch (layout) {
@@ -63,6 +64,11 @@ public abstract class IndexLeaf extends LeafReader {
     }
 
     public abstract SegmentInfo getInfo();
+
+    /** Returns the heap that this reader does not share with the later versions of its segment or tail. */
+    public long estimateVersionBytes() {
+        return hasDeletions() ? READER_BYTES + maxDoc() / Byte.SIZE : 0;
+    }
 
     /** Returns the ordinals of a keyword field, or null unless every document has exactly one. */
     public abstract @Nullable NumericDocValues getDenseOrdinals(String name);

@@ -13,10 +13,8 @@ import io.seqstore.search.index.format.TemplateNorms;
 import io.seqstore.search.index.segment.IndexDirectory.FileUse;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.MappedFields;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -135,32 +133,17 @@ record RestoredField(SegmentData data, @Nullable FieldEntry field, int documentC
             fields.accept(writer);
             writer.finishSegment();
         };
-        IndexDirectory directory = segment.directory;
-        // A view that outlives its copy, as a scroll after a move, has no directory.
-        if (directory.isClosed()) {
-            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-            contents.accept(bytes);
-            return readField(
-                    new SegmentData(MemorySegment.ofArray(bytes.toByteArray()), segment.data::reportCorruption),
-                    documentCount,
-                    () -> {});
-        }
-        String fileName = Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".restored";
-        directory.writeFile(fileName, use, contents);
-        IndexDirectory.MappedData mapped;
+        IndexDirectory.MappedData mapped = segment.directory.writeTemporaryFile(
+                Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".restored", use, contents);
         try {
-            mapped = directory.mapFile(fileName, use);
-        } catch (IOException | RuntimeException e) {
-            directory.discardFile(fileName);
+            return new RestoredField(
+                    mapped.data(),
+                    mapped.data().readFields().stream().findFirst().orElse(null),
+                    documentCount,
+                    mapped.unmapper());
+        } catch (RuntimeException e) {
+            mapped.unmapper().run();
             throw e;
         }
-        return readField(mapped.data(), documentCount, () -> {
-            mapped.unmapper().run();
-            directory.discardFile(fileName);
-        });
-    }
-
-    private static RestoredField readField(SegmentData data, int documentCount, Runnable releaser) {
-        return new RestoredField(data, data.readFields().stream().findFirst().orElse(null), documentCount, releaser);
     }
 }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** One immutable version of a tail. Thread-safe and reference-counted. */
 public final class TailLeaf extends IndexLeaf implements PhraseSource {
     private static final String SEQ_NO_FIELD = MappedFields.SEQ_NO.getIndexedName();
+    private static final long CAPTURED_BYTES_PER_FIELD = 160;
 
     private final SegmentInfo info;
     private final Map<String, CollectedField> fields;
@@ -111,6 +112,11 @@ public final class TailLeaf extends IndexLeaf implements PhraseSource {
     @Override
     public SegmentInfo getInfo() {
         return info;
+    }
+
+    @Override
+    public long estimateVersionBytes() {
+        return super.estimateVersionBytes() + CAPTURED_BYTES_PER_FIELD * fields.size();
     }
 
     @Override

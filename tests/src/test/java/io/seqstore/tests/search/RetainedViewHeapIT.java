@@ -1,15 +1,14 @@
-package io.seqstore.tests.known;
+package io.seqstore.tests.search;
 
-import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.rest.RestChecker;
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
@@ -23,9 +22,8 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs that exhaust a node's heap or threads. Each test has its own cluster, and exceeds the resource by a wide margin. */
-class KnownResourceBugsIT {
-
+/** The heap that scrolls and points in time keep. Each test exceeds the heap or its budget by a wide margin. */
+class RetainedViewHeapIT {
     /** Each scroll retains one bit per document, which is 15 MB in total. */
     @Test
     void boundsTheHeapOfScrollsOverOverwrittenDocuments() throws Exception {
@@ -51,7 +49,15 @@ class KnownResourceBugsIT {
                         .isIn(200, 429);
             }
             long retainedBytes = measureLongArrayBytes(cluster) - initialBytes;
-            expectFailure("segments-4", () -> assertThat(retainedBytes).isLessThan(4 << 20));
+            assertThat(retainedBytes).isLessThan(4 << 20);
+
+            rest.sendRequest("DELETE /_search/scroll/_all");
+            // Scrolls of one version share its deletions.
+            Polling.retryUntilSuccess(
+                    "a scroll opens", () -> rest.sendRequest("POST /jobs/_search?scroll=1h {'size':1}"));
+            for (int number = 0; number < 100; number++) {
+                rest.sendRequest("POST /jobs/_search?scroll=1h {'size':1,'sort':'_doc'}");
+            }
         }
     }
 
@@ -102,14 +108,11 @@ class KnownResourceBugsIT {
                     source + " has no search files",
                     () -> FileUtils.listFiles(copies, new String[] {"search"}, true)
                             .isEmpty());
-            checkSurvival(
-                    "segments-5",
-                    cluster,
-                    source,
-                    () -> assertThat(targetRest
-                                    .exchangeRequest("POST /_search {'pit':{'id':'" + id + "'},'sort':'url'}")
-                                    .status())
-                            .isIn(200, 404, 429, 503));
+            JsonNode hits = targetRest
+                    .sendRequest("POST /_search {'pit':{'id':'" + id + "'},'sort':'url'}")
+                    .at("/hits/hits");
+            assertThat(hits.findValuesAsText("url")).hasSize(10).isSorted();
+            assertThat(cluster.readLog(source)).doesNotContain("java.lang.OutOfMemoryError");
         }
     }
 
@@ -118,25 +121,5 @@ class KnownResourceBugsIT {
                 "POST /" + index + "/_bulk?filter_path=errors " + items.collect(Collectors.joining()),
                 200,
                 "{'errors':false}");
-    }
-
-    private static void checkSurvival(String bugId, TestCluster cluster, String nodeName, Runnable requests)
-            throws IOException {
-        assertThat(cluster.readLog(nodeName)).doesNotContain("java.lang.OutOfMemoryError");
-        ignoreDisconnection(requests);
-        boolean hasExhaustedHeap = cluster.readLog(nodeName).contains("java.lang.OutOfMemoryError");
-        expectFailure(
-                bugId,
-                () -> assertThat(hasExhaustedHeap)
-                        .as("OutOfMemoryError in the log")
-                        .isFalse());
-    }
-
-    private static void ignoreDisconnection(Runnable requests) {
-        try {
-            requests.run();
-        } catch (UncheckedIOException exception) {
-            System.out.println("the requests ended with " + exception.getMessage());
-        }
     }
 }

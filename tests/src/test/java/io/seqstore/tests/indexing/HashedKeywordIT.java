@@ -141,6 +141,54 @@ class HashedKeywordIT {
         }
     }
 
+    /**
+     * Of the copies, the first has the point in time and fails, the second has compacted up to that view, and the third beyond it.
+     * The failed copy itself had compacted nothing when the view was opened.
+     */
+    @Test
+    void pointInTimeOfAFailedCopyFindsTheCopyThatHasItsSources() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(3).start()) {
+            JsonClient client = cluster.getClient();
+            client.put("/logs", "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":2}}")
+                    .requireSuccess();
+            cluster.waitForGreen();
+            writeDocuments(client, DOCUMENT_COUNT);
+            String earlierId = openPointInTime(client, "node-1");
+            writeDocuments(client, DOCUMENT_COUNT / 2);
+            waitForCompaction(client, "node-2", 0);
+            String id = openPointInTime(client, "node-1");
+            var _ = openPointInTime(client, "node-2");
+            Map<Integer, String> expectedTraces = Map.copyOf(tracesById);
+            writeDocuments(client, DOCUMENT_COUNT);
+            waitForCompaction(client, "node-3", DOCUMENT_COUNT);
+            tracesById.putAll(expectedTraces);
+
+            corruptSegments(cluster, "node-1");
+            client.send("DELETE", "/_pit", Map.of("id", earlierId)).requireSuccess();
+
+            assertAnswers(body -> searchPointInTime(client, id, body));
+        }
+    }
+
+    private static String openPointInTime(JsonClient client, String nodeName) {
+        client.post("/logs/_flush").requireSuccess();
+        client.post("/logs/_refresh").requireSuccess();
+        return client.post("/logs/_pit?keep_alive=5m&preference=_only_nodes:" + nodeName)
+                .requireSuccess()
+                .get("id")
+                .asText();
+    }
+
+    private static void waitForCompaction(JsonClient client, String nodeName, long seqNo) {
+        Polling.waitUntil(nodeName + " has compacted seqNo=" + seqNo, () -> {
+            client.post("/logs/_refresh").requireSuccess();
+            client.post("/logs/_forcemerge").requireSuccess();
+            return client.get("/logs/_operations?shard=0&from_seq_no=" + seqNo + "&preference=_only_nodes:" + nodeName)
+                            .status()
+                    == 410;
+        });
+    }
+
     private static void corruptSegments(TestCluster cluster, String nodeName) throws IOException {
         try (Stream<Path> files = Files.walk(cluster.getNode(nodeName).getDataDirectory())) {
             List<Path> segments =

@@ -37,6 +37,7 @@ public final class HostContext {
     private int totalCatchUpWeight = 1;
     private int outOfSyncCopyCount;
     private double fileCopyResumeMillis;
+    private long bytesAboveGaps;
 
     public HostContext(HostConfig config, HostPorts ports) {
         this.config = config;
@@ -157,6 +158,14 @@ public final class HostContext {
             return budgetBytes / Math.max(totalCatchUpWeight, outOfSyncCopyCount);
         }
         return (int) ((long) budgetBytes * Math.clamp(weight, 1, totalCatchUpWeight) / totalCatchUpWeight);
+    }
+
+    public long getBytesAboveGaps() {
+        return bytesAboveGaps;
+    }
+
+    public void addBytesAboveGaps(long byteCount) {
+        bytesAboveGaps += byteCount;
     }
 
     public boolean isFileCopyThrottled() {

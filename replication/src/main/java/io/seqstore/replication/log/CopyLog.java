@@ -351,6 +351,11 @@ public final class CopyLog {
         return RangeSet.copyOf(confirmedSlots);
     }
 
+    /** Returns the slot before the first one that is not confirmed. */
+    public long getConfirmedCheckpoint() {
+        return confirmedSlots.getCheckpoint();
+    }
+
     /** Returns the durable slots themselves, which the caller must not modify or retain. */
     public RangeSet getDurableSlots() {
         return durableSlots;

@@ -9,6 +9,7 @@ package io.seqstore.replication.port;
  * @param chunkBytes the target size of one catch-up or file-copy message
  * @param fileCopyBytesPerSecond the rate at which this host receives files
  * @param maxTrackedRetryCount per primary, the retried requests whose attempt numbers are remembered individually
+ * @param maxBytesAboveGaps the batches that the in-sync replicas of this host together may hold above their gaps
  */
 public record ReplicationLimits(
         int window,
@@ -16,11 +17,30 @@ public record ReplicationLimits(
         int catchUpBudgetBytes,
         int chunkBytes,
         long fileCopyBytesPerSecond,
-        int maxTrackedRetryCount) {
+        int maxTrackedRetryCount,
+        long maxBytesAboveGaps) {
     /** How far above its global checkpoint a primary assigns sequence numbers. A format constant. */
     public static final int WINDOW = 131_072;
 
     private static final int MEBIBYTE = 1 << 20;
+
+    /** Without a limit on the bytes above gaps. */
+    public ReplicationLimits(
+            int window,
+            long maxQueuedWriteBytes,
+            int catchUpBudgetBytes,
+            int chunkBytes,
+            long fileCopyBytesPerSecond,
+            int maxTrackedRetryCount) {
+        this(
+                window,
+                maxQueuedWriteBytes,
+                catchUpBudgetBytes,
+                chunkBytes,
+                fileCopyBytesPerSecond,
+                maxTrackedRetryCount,
+                Long.MAX_VALUE);
+    }
 
     /**
      * Returns how many of a copy's windows one batch of a catch-up may take. A longer one is cut, which can encode it again. All of
@@ -34,6 +54,12 @@ public record ReplicationLimits(
     public static ReplicationLimits ofDefaults(long heapBytes, int hostCount) {
         int catchUpBudgetBytes = Math.clamp(heapBytes / 32, 4 * MEBIBYTE, 16 * MEBIBYTE);
         return new ReplicationLimits(
-                WINDOW, heapBytes / 8, catchUpBudgetBytes, MEBIBYTE / 2, 200L * MEBIBYTE / hostCount, 16_384);
+                WINDOW,
+                heapBytes / 8,
+                catchUpBudgetBytes,
+                MEBIBYTE / 2,
+                200L * MEBIBYTE / hostCount,
+                16_384,
+                heapBytes / 16 / hostCount);
     }
 }

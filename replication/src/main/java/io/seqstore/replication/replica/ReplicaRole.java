@@ -21,6 +21,7 @@ public final class ReplicaRole implements Role {
     private final CopyLog log;
     private final ReplayTracker replays;
     private final FloodStageRetention floodStageRetention;
+    private final GapBacklog gapBacklog;
     private @Nullable Session session;
     private long announcedGlobalCheckpoint = -1;
 
@@ -57,6 +58,7 @@ public final class ReplicaRole implements Role {
         this.log = copy.getLog();
         replays = copy.getHost().getReplayTracker();
         floodStageRetention = new FloodStageRetention(copy);
+        gapBacklog = new GapBacklog(copy.getHost());
     }
 
     /** Returns the highest session id seen in this term, or 0. */
@@ -118,6 +120,7 @@ public final class ReplicaRole implements Role {
     public void flush() {
         log.advanceGlobalCheckpoint(announcedGlobalCheckpoint);
         floodStageRetention.releaseHistoryIfDue();
+        gapBacklog.releaseThrough(log.getConfirmedCheckpoint());
         if (session == null || !log.isTermPersisted()) {
             return;
         }
@@ -173,6 +176,11 @@ public final class ReplicaRole implements Role {
 
     @Override
     public void close(String reason) {
+        gapBacklog.releaseThrough(Long.MAX_VALUE);
+        closeSession();
+    }
+
+    private void closeSession() {
         replays.removeCopy(copy.getShardId());
         if (session != null && session.fileCopyReceiver != null) {
             session.fileCopyReceiver.close();
@@ -180,7 +188,7 @@ public final class ReplicaRole implements Role {
     }
 
     private void openSession(Session newSession) {
-        close("superseded by session " + newSession.id);
+        closeSession();
         session = newSession;
         newSession.admissionDeadlineMillis = copy.getNowMillis() + Timeouts.ADMISSION_DEFERRAL_MILLIS;
         // Storage discards the chunks of a file copy when the checkpoint moves.
@@ -196,6 +204,10 @@ public final class ReplicaRole implements Role {
 
             case ToReplica.Replicate replicate -> {
                 applyAnnouncement(replicate.globalCheckpoint(), replicate.retentionFloor());
+                // The catch-up budget limits what a copy holds while it is out of sync.
+                if (copy.isInSync() && !gapBacklog.tryAddRange(replicate, log.getConfirmedCheckpoint())) {
+                    return;
+                }
                 applyRange(replicate);
                 if (replicate.delivery() == ToReplica.Delivery.CATCH_UP) {
                     current.replayEndSeqNo = Math.max(current.request.maxSeqNo(), replicate.globalCheckpoint());

@@ -3,10 +3,13 @@ package io.seqstore.common;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the files that a process maps. The JVM aborts if it cannot map memory for itself, so the count must stay below
- * {@code vm.max_map_count}: segments are merged eagerly, then writes slow down and stop, and last no search file is mapped. Thread-safe.
+ * {@code vm.max_map_count}: stored files are unmapped, segments are merged eagerly, then writes slow down and stop, and last no search file is mapped. Thread-safe.
  */
 public final class MappingBudget {
     private static final int LINUX_DEFAULT_LIMIT = 65_530;
@@ -22,9 +25,25 @@ public final class MappingBudget {
     /** The remainder is for the heap, the threads and the stored operations. */
     private static final double REFUSAL_RATIO = 0.92;
 
+    /** Evictable mappings may always take this part, so that many search segments do not make each read map its file. */
+    private static final double EVICTABLE_RESERVE_RATIO = 0.1;
+
+    /** A mapping that its owner creates again when it needs it. */
+    public interface Evictable {
+        /** Returns whether the mapping was read again since its creation or the previous call. */
+        boolean pollUse();
+
+        /** Unmaps the file, and calls {@link #removeEvictable}. */
+        void evictMapping();
+    }
+
     public static final MappingBudget PROCESS = new MappingBudget(readKernelLimit());
 
     private final int limit;
+
+    /** The next candidate first. */
+    private final SequencedSet<Evictable> evictableMappings = new LinkedHashSet<>();
+
     private volatile int mappingCount;
     private volatile boolean scarce;
 
@@ -38,12 +57,44 @@ public final class MappingBudget {
     }
 
     /** For a file that can be opened again later. */
-    public synchronized boolean tryAddMapping() {
-        boolean fits = mappingCount < REFUSAL_RATIO * limit;
-        if (fits) {
-            addMapping();
+    public boolean tryAddMapping() {
+        evictExcess();
+        synchronized (this) {
+            boolean fits = mappingCount < REFUSAL_RATIO * limit;
+            if (fits) {
+                addMapping();
+            }
+            return fits;
         }
-        return fits;
+    }
+
+    /** {@code mapping} is counted already. */
+    public synchronized void addEvictable(Evictable mapping) {
+        evictableMappings.add(mapping);
+    }
+
+    public synchronized void removeEvictable(Evictable mapping) {
+        evictableMappings.remove(mapping);
+    }
+
+    /** Evicts mappings before they make merges eager. The caller holds no monitor of an {@link Evictable}. */
+    public void evictExcess() {
+        for (Evictable mapping = pollCandidate(); mapping != null; mapping = pollCandidate()) {
+            mapping.evictMapping();
+        }
+    }
+
+    /** The clock algorithm: a mapping that was used moves to the end, for at most one round. */
+    private synchronized @Nullable Evictable pollCandidate() {
+        if (mappingCount < SCARCITY_END_RATIO * limit || evictableMappings.size() <= EVICTABLE_RESERVE_RATIO * limit) {
+            return null;
+        }
+        for (int count = evictableMappings.size();
+                count > 0 && evictableMappings.getFirst().pollUse();
+                count--) {
+            evictableMappings.addLast(evictableMappings.getFirst());
+        }
+        return evictableMappings.removeFirst();
     }
 
     public synchronized void removeMapping() {

@@ -2,11 +2,13 @@ package io.seqstore.storage.io;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.MappingBudget;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A thread-safe file system. Creating, renaming or deleting an entry is durable after {@link #syncDirectory}. */
 public interface Disk {
@@ -17,6 +19,11 @@ public interface Disk {
 
     /** Maps a file that no longer changes. */
     MappedFile mapFile(Path path) throws IOException;
+
+    /** Returns the budget that counts the results of {@link #mapFile}, or null if they are no mappings of the kernel. */
+    default @Nullable MappingBudget findMappingBudget() {
+        return null;
+    }
 
     /** Returns false only if the entry is absent. A failed look-up throws. */
     boolean exists(Path path) throws IOException;

@@ -21,8 +21,8 @@ public final class HotFileReader implements AutoCloseable {
     private @Nullable LazyMapping mapping;
     private boolean isClosed;
 
-    /** The content of {@link #mapping}, if the last check found it in the page cache. */
-    private volatile @Nullable MappedFile residentContent;
+    /** {@link #mapping}, if the last check found it in the page cache. */
+    private volatile @Nullable LazyMapping residentMapping;
 
     /** The caller closes {@code file}. Only bytes that it has at this time may be read. */
     public HotFileReader(OpenFileCache.Handle file) {
@@ -34,23 +34,23 @@ public final class HotFileReader implements AutoCloseable {
             readCount = 0;
             checkResidency();
         }
-        MappedFile content = residentContent;
-        return content != null ? content.readBytes(offset, length) : file.readBytes(offset, length);
+        LazyMapping resident = residentMapping;
+        byte[] bytes = resident == null ? null : resident.readIfMapped(offset, length);
+        return bytes != null ? bytes : file.readBytes(offset, length);
     }
 
     private synchronized void checkResidency() throws IOException {
         if (mapping == null && !isClosed && !MappingBudget.PROCESS.isScarce()) {
-            mapping = file.openMapping();
+            mapping = file.createLazyMapping();
         }
-        MappedFile content = mapping == null ? null : mapping.mapFile();
-        residentContent = content != null && content.isResident() ? content : null;
+        residentMapping = mapping != null && mapping.checkResidency() ? mapping : null;
     }
 
     /** No read may be running. A later one uses the file. */
     @Override
     public synchronized void close() {
         isClosed = true;
-        residentContent = null;
+        residentMapping = null;
         if (mapping != null) {
             mapping.close();
             mapping = null;

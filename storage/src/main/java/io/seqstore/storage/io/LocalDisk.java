@@ -24,6 +24,21 @@ public final class LocalDisk implements Disk {
     /** The JDK copies heap buffers through a cached direct buffer per thread; this bounds its size. */
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+    private final MappingBudget mappingBudget;
+
+    public LocalDisk() {
+        this(MappingBudget.PROCESS);
+    }
+
+    LocalDisk(MappingBudget mappingBudget) {
+        this.mappingBudget = mappingBudget;
+    }
+
+    @Override
+    public MappingBudget findMappingBudget() {
+        return mappingBudget;
+    }
+
     @Override
     public DiskFile openForWrite(Path path) throws IOException {
         return new ChannelFile(
@@ -41,10 +56,10 @@ public final class LocalDisk implements Disk {
         try (FileChannel channel = FileChannel.open(path)) {
             Arena arena = Arena.ofShared();
             MemorySegment memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-            MappingBudget.PROCESS.addMapping();
+            mappingBudget.addMapping();
             return new MappedFile(memory, () -> {
                 arena.close();
-                MappingBudget.PROCESS.removeMapping();
+                mappingBudget.removeMapping();
             });
         }
     }

@@ -48,7 +48,11 @@ public final class OpenFileCache {
 
         @Override
         public LazyMapping openMapping() throws IOException {
-            return new LazyMapping(disk, path, null).openMapping();
+            return createLazyMapping().openMapping();
+        }
+
+        LazyMapping createLazyMapping() {
+            return new LazyMapping(disk, path, null);
         }
 
         @Override

@@ -232,6 +232,11 @@ public final class ArchivedHistory extends AbstractHistory implements RetainedHi
     }
 
     @Override
+    public long getLowestLeasedSeqNo() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
     public HistoryLease acquireLease(long seqNo) {
         return new HistoryLease() {
             @Override

@@ -90,6 +90,12 @@ final class CopyCompactor {
         };
     }
 
+    long getLowestLeasedSeqNo() {
+        synchronized (leases) {
+            return leases.stream().mapToLong(AtomicLong::get).reduce(Long.MAX_VALUE, Math::min);
+        }
+    }
+
     void setDerivedData(@Nullable DerivedData newDerivedData) {
         synchronized (leases) {
             derivedData = newDerivedData;
@@ -348,7 +354,7 @@ final class CopyCompactor {
             if (derivedData == null && context.config.requiresDerivedData()) {
                 return -1;
             }
-            return leases.stream().mapToLong(AtomicLong::get).reduce(log.getRetentionFloor(), Math::min);
+            return Math.min(log.getRetentionFloor(), getLowestLeasedSeqNo());
         }
     }
 

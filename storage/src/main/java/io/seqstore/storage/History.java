@@ -63,6 +63,9 @@ public interface History {
      */
     HistoryLease acquireLease(long seqNo);
 
+    /** Returns the lowest sequence number of the open leases, or {@link Long#MAX_VALUE}. It also works after the copy has failed. */
+    long getLowestLeasedSeqNo();
+
     /**
      * Returns a history that stays readable until it is closed: also after the copy has closed or been deleted, and after a file copy of
      * the same {@code historyId}. It ends if the copy fails. Throws status 503 if this history has ended already.

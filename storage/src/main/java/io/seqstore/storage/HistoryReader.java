@@ -32,6 +32,11 @@ sealed class HistoryReader extends AbstractHistory {
     }
 
     @Override
+    public long getLowestLeasedSeqNo() {
+        return copy.compactor.getLowestLeasedSeqNo();
+    }
+
+    @Override
     public RetainedHistory retainContent() {
         if (!retention.tryAddReader()) {
             throw StoreException.ofUnavailableShard(

@@ -6,10 +6,14 @@ import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.indexing.IndexingService;
 import io.seqstore.node.peer.Peers;
+import io.seqstore.node.read.CopyChooser;
+import io.seqstore.node.read.Preference;
 import io.seqstore.node.read.ReadRouter;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
@@ -21,7 +25,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +60,8 @@ final class RemoteSources {
         });
         registerHandler(SearchMessage.READ_BATCH, (copy, payload) -> {
             long seqNo = payload.readVarLong();
-            long compactedSeqNo = payload.readLong();
-            return () -> encodeBatch(copy.get(), seqNo, compactedSeqNo);
+            long oldestViewSeqNo = payload.readLong();
+            return () -> encodeBatch(copy.get(), seqNo, oldestViewSeqNo);
         });
     }
 
@@ -99,30 +106,42 @@ final class RemoteSources {
 
     /**
      * Returns the first batch that ends at or after {@code seqNo}, or null. Blocks. Throws status 404 if the shard may have dropped a
-     * version that was live at {@code compactedSeqNo} or later.
+     * version that was live at {@code oldestViewSeqNo} or later.
      */
     @Nullable
-    Batch loadBatch(LocalCopy closedCopy, long seqNo, long compactedSeqNo) {
+    Batch loadBatch(LocalCopy closedCopy, long seqNo, long oldestViewSeqNo) {
         WireReader response = sendRequest(
                 SearchMessage.READ_BATCH,
                 closedCopy,
-                request -> request.writeVarLong(seqNo).writeLong(compactedSeqNo));
+                request -> request.writeVarLong(seqNo).writeLong(oldestViewSeqNo));
         return response.hasRemaining() ? Batch.readFrom(response) : null;
     }
 
+    /** Copies compact independently, so status 404 from one of them says nothing about the others. */
     private WireReader sendRequest(SearchMessage type, LocalCopy closedCopy, UnaryOperator<WireWriter> payloadWriter) {
         ShardId shardId = closedCopy.shardId();
-        return new ReadRouter(peers)
-                .routeRead(
-                        shardId,
-                        null,
-                        nodeName -> type.sendRequest(
-                                peers,
-                                nodeName,
-                                payloadWriter.apply(
-                                        new WireWriter().writeShardId(shardId).writeLong(closedCopy.historyId())),
-                                READ_TIMEOUT))
-                .join();
+        Function<String, CompletableFuture<WireReader>> read = nodeName -> type.sendRequest(
+                peers,
+                nodeName,
+                payloadWriter.apply(new WireWriter().writeShardId(shardId).writeLong(closedCopy.historyId())),
+                READ_TIMEOUT);
+        try {
+            return new ReadRouter(peers).routeRead(shardId, null, read).join();
+        } catch (CompletionException failure) {
+            ClusterMetadata metadata = peers.getMetadata();
+            ShardMetadata shard = metadata.findShard(shardId);
+            if (shard != null && StoreException.from(failure).getStatus() == 404) {
+                for (String nodeName :
+                        new CopyChooser(peers::isSilent).listCopies(metadata, shard, Preference.DEFAULT)) {
+                    try {
+                        return read.apply(nodeName).join();
+                    } catch (CompletionException otherFailure) {
+                        failure.addSuppressed(otherFailure);
+                    }
+                }
+            }
+            throw failure;
+        }
     }
 
     /** {@code decoder} returns the work, which does not run on a search thread, because those of two nodes could wait for each other. */
@@ -167,11 +186,11 @@ final class RemoteSources {
         }
     }
 
-    private static WireWriter encodeBatch(LocalCopy copy, long seqNo, long compactedSeqNo) {
+    private static WireWriter encodeBatch(LocalCopy copy, long seqNo, long oldestViewSeqNo) {
         requireStable(copy, seqNo);
         History history = copy.history();
         List<Batch> batches = history.readOverlappingBatches(seqNo, history.getStableCheckpoint(), 1);
-        if (history.getUnreplayableSeqNo() >= 0 && history.getCompactedSeqNo() > compactedSeqNo) {
+        if (history.getUnreplayableSeqNo() >= 0 && history.getCompactedSeqNo() > oldestViewSeqNo) {
             throw SearchContexts.createMissingError(copy.shardId());
         }
         WireWriter writer = new WireWriter();

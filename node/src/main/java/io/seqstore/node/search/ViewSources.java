@@ -15,7 +15,7 @@ final class ViewSources implements SourceStore {
     private final LocalCopy copy;
     private final RemoteSources remoteSources;
 
-    /** No open view of the copy is older. Views share what they derive from sources, so a read must serve all of them. */
+    /** No open view of the copy is older. */
     private final long compactedSeqNo;
 
     /** A search reads one batch many times in a row. */
@@ -45,7 +45,9 @@ final class ViewSources implements SourceStore {
         Batch batch = lastRemoteBatch.get();
         if (batch == null || seqNo < batch.getFirstSeqNo() || seqNo > batch.getLastSeqNo()) {
             try {
-                batch = remoteSources.loadBatch(copy, seqNo, compactedSeqNo);
+                // Views share what they derive from sources, so a read must serve the oldest. Each holds a lease.
+                long oldestViewSeqNo = Math.max(compactedSeqNo, copy.history().getLowestLeasedSeqNo());
+                batch = remoteSources.loadBatch(copy, seqNo, oldestViewSeqNo);
             } catch (CompletionException e) {
                 // With status 503, a search that has no open view is repeated on another copy.
                 throw StoreException.ofUnavailableShard("the copy of shard " + copy.shardId()

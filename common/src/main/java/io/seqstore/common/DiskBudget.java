@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -39,9 +41,11 @@ public final class DiskBudget {
     /** The oldest first. */
     private final Set<CachedFiles> cachedFiles = new LinkedHashSet<>();
 
+    private final AtomicInteger temporaryFileOwnerCount = new AtomicInteger();
+    private final List<BooleanSupplier> temporaryFileChecks = new CopyOnWriteArrayList<>();
+
     private long sampledFreeBytes = Long.MAX_VALUE;
     private long mergeBytes;
-    private int forcedMergeCount;
     private boolean atFloodStage;
     private boolean hysteresisActive;
 
@@ -60,27 +64,34 @@ public final class DiskBudget {
 
     /** Updates {@link #isAtFloodStage} and the space for merges, and returns the free bytes. Call it periodically. */
     public long sampleFreeBytes() throws IOException {
-        boolean hadForcedMerge = hasForcedMerge();
+        boolean hadTemporaryFiles = hasTemporaryFiles();
         long freeBytes = FaultPoints.limitUsableBytes(reclaimSpace(resumptionBytes));
+        boolean mayBeTemporary = hadTemporaryFiles || hasTemporaryFiles();
         synchronized (this) {
             sampledFreeBytes = freeBytes;
             atFloodStage = freeBytes < getMinFreeBytes();
-            hysteresisActive = atFloodStage && (hysteresisActive || !(hadForcedMerge || hasForcedMerge()));
+            hysteresisActive = atFloodStage && (hysteresisActive || !mayBeTemporary);
         }
         return freeBytes;
     }
 
-    /** Until {@link #endForcedMerge}, a shortage may be due to temporary files, so it does not raise {@link #getMinFreeBytes}. */
-    public synchronized void beginForcedMerge() {
-        forcedMergeCount++;
+    /** Until {@link #endTemporaryFiles}, a shortage may end by itself, so it does not raise {@link #getMinFreeBytes}. */
+    public void beginTemporaryFiles() {
+        temporaryFileOwnerCount.incrementAndGet();
     }
 
-    public synchronized void endForcedMerge() {
-        forcedMergeCount--;
+    public void endTemporaryFiles() {
+        temporaryFileOwnerCount.decrementAndGet();
     }
 
-    private synchronized boolean hasForcedMerge() {
-        return forcedMergeCount > 0;
+    /** As {@link #beginTemporaryFiles}, whenever {@code hasTemporaryFiles} holds. */
+    public void addTemporaryFileCheck(BooleanSupplier hasTemporaryFiles) {
+        temporaryFileChecks.add(hasTemporaryFiles);
+    }
+
+    private boolean hasTemporaryFiles() {
+        return temporaryFileOwnerCount.get() > 0
+                || temporaryFileChecks.stream().anyMatch(BooleanSupplier::getAsBoolean);
     }
 
     public synchronized boolean isAtFloodStage() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class DiskBudgetTest {
@@ -64,15 +65,27 @@ class DiskBudgetTest {
 
     @Test
     void shortageStartsTheHysteresisOnlyIfItOutlastsForcedMerges() throws IOException {
-        budget.beginForcedMerge();
+        budget.beginTemporaryFiles();
         assertThat(sampleFloodStage(999)).isTrue();
-        budget.endForcedMerge();
+        budget.endTemporaryFiles();
         assertThat(sampleFloodStage(1000)).isFalse();
 
         assertThat(sampleFloodStage(999)).isTrue();
-        budget.beginForcedMerge();
+        budget.beginTemporaryFiles();
         assertThat(sampleFloodStage(1000)).isTrue();
         assertThat(sampleFloodStage(1499)).isTrue();
+    }
+
+    @Test
+    void shortageDuringACompactionStartsNoHysteresis() throws IOException {
+        AtomicBoolean isCompacting = new AtomicBoolean(true);
+        budget.addTemporaryFileCheck(isCompacting::get);
+        assertThat(sampleFloodStage(999)).isTrue();
+        isCompacting.set(false);
+        assertThat(sampleFloodStage(1000)).isFalse();
+
+        assertThat(sampleFloodStage(999)).isTrue();
+        assertThat(sampleFloodStage(1000)).isTrue();
     }
 
     @Test

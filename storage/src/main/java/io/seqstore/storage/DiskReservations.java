@@ -35,6 +35,10 @@ final class DiskReservations {
         }
     }
 
+    synchronized boolean hasReservedBytes() {
+        return totalBytes > 0;
+    }
+
     Reservation createReservation() {
         return new Reservation();
     }

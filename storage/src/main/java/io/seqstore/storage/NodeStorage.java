@@ -246,6 +246,11 @@ public final class NodeStorage implements CopyStorage, Closeable {
         return context.wal.getAppendedPosition();
     }
 
+    /** Returns whether a compaction, sealing or file copy is writing files that replace others. */
+    public boolean hasTemporaryFiles() {
+        return context.diskReservations.hasReservedBytes();
+    }
+
     /** Returns an estimate of what the log and the flushes still have to write for the operations so far. */
     public long getUnwrittenBytes() {
         return context.heapBytes.get() + Math.max(0, getAppendedPosition() - getDurablePosition());

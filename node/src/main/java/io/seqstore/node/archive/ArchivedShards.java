@@ -75,7 +75,8 @@ public final class ArchivedShards implements AutoCloseable {
         this.stores = stores;
         this.sourceFactory = sourceFactory;
         resources = new ArchivedShard.Resources(
-                new RangeCache(settings.get(NodeSettings.PATH_DATA), settings.get(ArchiveSettings.CACHE_SIZE)),
+                new RangeCache(
+                        settings.get(NodeSettings.PATH_DATA), settings.get(ArchiveSettings.CACHE_SIZE), diskBudget),
                 new RangeFetcher(stores, controller::getMetadata, settings.get(ArchiveSettings.READ_TIMEOUT)),
                 new MetadataCache(Runtime.getRuntime().maxMemory() / 64),
                 diskBudget);

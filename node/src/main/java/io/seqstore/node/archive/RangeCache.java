@@ -1,5 +1,6 @@
 package io.seqstore.node.archive;
 
+import io.seqstore.common.DiskBudget;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.storage.io.LocalDisk;
 import io.seqstore.storage.io.OpenFileCache;
@@ -42,11 +43,14 @@ final class RangeCache {
     private volatile DiskSample sample = new DiskSample(0, 0, System.nanoTime() - DISK_CHECK_NANOS);
 
     /** @param configuredBytes see {@link ArchiveSettings#CACHE_SIZE} */
-    RangeCache(Path dataDirectory, long configuredBytes) throws IOException {
+    RangeCache(Path dataDirectory, long configuredBytes, DiskBudget diskBudget) throws IOException {
         this.configuredBytes = configuredBytes;
         directory = dataDirectory.resolve("archive-cache");
         disk = Files.getFileStore(dataDirectory);
         deleteDirectory(directory);
+        // Writes take precedence, and pinned files can be evicted once their searches end.
+        diskBudget.addCachedFiles(() -> filledFiles.forEach(CachedFile::evictUnlessPinned));
+        diskBudget.addTemporaryFileCheck(() -> usedBytes.get() > 0);
     }
 
     /** Returns a new directory for the files of one open shard. */

@@ -172,11 +172,11 @@ final class CopyPipeline implements DerivedData {
 
     CompletableFuture<Void> forceMergeIndex() {
         CompletableFuture<Void> flushed = flushIndex();
-        pipeline.diskBudget.beginForcedMerge();
+        pipeline.diskBudget.beginTemporaryFiles();
         // The second commit deletes the inputs.
         CompletableFuture<Void> merged =
                 flushed.thenCompose(_ -> addWaiter(mergeWaiters, -1)).thenCompose(_ -> flushIndex());
-        var _ = merged.whenComplete((_, _) -> pipeline.diskBudget.endForcedMerge());
+        var _ = merged.whenComplete((_, _) -> pipeline.diskBudget.endTemporaryFiles());
         return merged;
     }
 

@@ -56,6 +56,9 @@ final class IndexStateStore {
     private volatile long committedVersion;
     private boolean closed;
 
+    /** The version whose commit deletes the inputs of the latest merge, or null once they are deleted. */
+    private @Nullable Long mergedVersion;
+
     /** Opens the last commit and deletes every other file. */
     IndexStateStore(IndexDirectory directory, OperationSource source, TypeVerifier verifier) throws IOException {
         this.source = source;
@@ -173,8 +176,30 @@ final class IndexStateStore {
             retainedFiles.removeAll(previousFiles);
         }
         deleteUncommittedFiles(List.copyOf(previousFiles));
-        committedSeqNo = acquired.sealed.maxSeqNo;
-        committedVersion = acquired.version;
+        synchronized (this) {
+            committedSeqNo = acquired.sealed.maxSeqNo;
+            committedVersion = acquired.version;
+            if (mergedVersion != null && committedVersion - mergedVersion >= 0) {
+                endMergedInputs();
+            }
+        }
+    }
+
+    /** Reports temporary files to the disk budget until the present segments are committed. */
+    synchronized void recordMergedInputs() {
+        if (!closed && hasUncommittedChanges()) {
+            if (mergedVersion == null) {
+                directory.getDiskBudget().beginTemporaryFiles();
+            }
+            mergedVersion = state.version;
+        }
+    }
+
+    private void endMergedInputs() {
+        if (mergedVersion != null) {
+            mergedVersion = null;
+            directory.getDiskBudget().endTemporaryFiles();
+        }
     }
 
     /** Deletes those of the obsolete {@code fileNames} that no commit needs. The next commit deletes the others. */
@@ -190,6 +215,7 @@ final class IndexStateStore {
         if (!closed) {
             closed = true;
             directory.close();
+            endMergedInputs();
             listTails(state.frozenTail, state.tail).forEach(OpenTail.Version::releasePostings);
             state.close();
         }

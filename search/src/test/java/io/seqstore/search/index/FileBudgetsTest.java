@@ -144,6 +144,21 @@ class FileBudgetsTest {
     }
 
     @Test
+    void inputsOfAMergeStartNoHysteresisBeforeTheirCommit() throws IOException {
+        Shard shard = createShard(32, 1);
+        shard.index.commit();
+        runMerges(shard, Long.MAX_VALUE);
+
+        setFreeBytes(FLOOD_STAGE_BYTES - 1);
+        shard.index.commit();
+        diskBudget.sampleFreeBytes();
+        assertThat(diskBudget.isAtFloodStage()).isFalse();
+
+        setFreeBytes(FLOOD_STAGE_BYTES - 1);
+        assertThat(diskBudget.getMinFreeBytes()).isEqualTo(RESUMPTION_BYTES);
+    }
+
+    @Test
     void segmentsPassTheFloodStageButLeaveSpaceForTheLog() throws IOException {
         Shard shard = createShard(1, 1);
         setFreeBytes(FLOOD_STAGE_BYTES / 2);

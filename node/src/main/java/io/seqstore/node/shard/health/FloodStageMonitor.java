@@ -41,6 +41,7 @@ public final class FloodStageMonitor {
         storage.setFloodStageFreeBytes(minFreeBytes);
         budget = new DiskBudget(
                 fileStore::getUsableSpace, storage::getUnwrittenBytes, minFreeBytes, fileStore.getTotalSpace());
+        budget.addTemporaryFileCheck(storage::hasTemporaryFiles);
     }
 
     /** On a small disk, 3% is less than the writes that arrive before every primary knows of the flood stage. */

@@ -4,11 +4,12 @@ import java.io.Closeable;
 import java.util.concurrent.Semaphore;
 
 /**
- * The heap in which a node builds and writes segments. Threads that append to tails or reindex also do that, so the number of
+ * The heap in which a node builds, writes and merges segments. Threads that append to tails, merge or reindex also do that, so the number of
  * indexing threads does not bound it. Thread-safe.
  */
 public final class BuildMemory {
     private static final int UNIT_BYTES = 1024;
+    private static final int GROWTH_UNITS = 256;
 
     private final int limitUnits;
     private final Semaphore freeUnits;
@@ -23,6 +24,34 @@ public final class BuildMemory {
         int unitCount = Math.clamp(Math.ceilDiv(byteCount, UNIT_BYTES), 1, limitUnits);
         freeUnits.acquireUninterruptibly(unitCount);
         return () -> freeUnits.release(unitCount);
+    }
+
+    /** Memory that is reserved in steps as it is used. It never waits. Not thread-safe. */
+    final class GrowingReservation implements AutoCloseable {
+        private int unitCount;
+
+        /** Returns whether at least {@code byteCount} bytes are reserved now. */
+        boolean tryGrowTo(long byteCount) {
+            while ((long) unitCount * UNIT_BYTES < byteCount) {
+                if (!freeUnits.tryAcquire(GROWTH_UNITS)) {
+                    return false;
+                }
+                unitCount += GROWTH_UNITS;
+            }
+            return true;
+        }
+
+        @Override
+        public void close() {
+            if (unitCount > 0) {
+                freeUnits.release(unitCount);
+            }
+            unitCount = 0;
+        }
+    }
+
+    GrowingReservation createGrowingReservation() {
+        return new GrowingReservation();
     }
 
     public int getWaitingThreadCount() {

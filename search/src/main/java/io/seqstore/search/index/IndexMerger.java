@@ -7,6 +7,7 @@ import io.seqstore.search.index.segment.MergeSelector;
 import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.index.segment.SegmentMerge;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,9 +83,12 @@ public final class IndexMerger {
             List<SegmentLeaf> inputs = selectMerge(state, limitSeqNo, eager);
             long reservedBytes = MergeSelector.estimateReservedBytes(inputs);
             if (directory.getDiskBudget().tryReserveMergeSpace(reservedBytes, eager)) {
+                directory.getDiskBudget().beginTemporaryFiles();
                 try {
                     runMerge(inputs);
+                    store.recordMergedInputs();
                 } finally {
+                    directory.getDiskBudget().endTemporaryFiles();
                     directory.getDiskBudget().releaseMergeSpace(reservedBytes);
                 }
             }
@@ -150,7 +154,13 @@ public final class IndexMerger {
             return;
         }
         try (SegmentReferences references = new SegmentReferences()) {
-            SegmentLeaf merged = new SegmentMerge(inputs).writeSegment(directory);
+            IndexResources resources = rangeIndexer.getResources();
+            // A larger reservation would keep the other threads from building segments.
+            long heapBytes = Math.min(resources.bufferBytes(), SegmentMerge.estimateHeapBytes(inputs));
+            SegmentLeaf merged;
+            try (Closeable _ = resources.buildMemory().reserveBytes(heapBytes)) {
+                merged = new SegmentMerge(inputs).writeSegment(directory);
+            }
             List<SegmentLeaf> outputs = merged == null ? List.of() : List.of(references.addReference(merged));
             rangeIndexer.counters.mergedDocumentCount.addAndGet(merged == null ? 0 : merged.maxDoc());
             // The inputs may have gained deletions since they were selected.

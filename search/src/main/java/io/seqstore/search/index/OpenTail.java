@@ -44,6 +44,9 @@ final class OpenTail implements Closeable {
         }
     }
 
+    /** An append may add this much without a reservation, so that a usual refresh depends on no other work. */
+    private static final long UNRESERVED_GROWTH_BYTES = 1 << 20;
+
     private final OperationSource source;
     private final TypeVerifier verifier;
     private final SegmentBuilder builder;
@@ -91,7 +94,8 @@ final class OpenTail implements Closeable {
 
     /**
      * Appends the operations up to {@code toSeqNo}, and has their new fields decided. Past {@code requiredSeqNo}, it stops at
-     * the memory limit, and before a document that may exceed it: a tail outlives the lock under which a builder takes those. Returns false if the tail assumes a field that the index does not have.
+     * the memory limit, before a document that may exceed it (a tail outlives the lock under which a builder takes those), and once
+     * {@link BuildMemory} has no room for its growth, which the budget of tails counts only afterwards. Returns false if the tail assumes a field that the index does not have.
      */
     boolean appendOperations(long requiredSeqNo, long toSeqNo) throws IOException {
         // Read in this order, so that a catalog without a decision means that no more are requested.
@@ -103,8 +107,9 @@ final class OpenTail implements Closeable {
         }
         assumedFields = decidedFields;
         TypeSelector types = new TypeSelector(fields, proposing);
-        try (SegmentBuilder _ = builder.reopen()) {
-            captureVersion(parseOperations(types, requiredSeqNo, toSeqNo));
+        try (SegmentBuilder _ = builder.reopen();
+                BuildMemory.GrowingReservation growth = resources.buildMemory().createGrowingReservation()) {
+            captureVersion(parseOperations(types, requiredSeqNo, toSeqNo, growth));
         }
         hasUntypedValues |= types.hasFoundUntypedValue();
         if (version.leaf != null) {
@@ -148,14 +153,17 @@ final class OpenTail implements Closeable {
     }
 
     /** Returns the last sequence number that the tail now covers. */
-    private long parseOperations(TypeSelector types, long requiredSeqNo, long toSeqNo) {
+    private long parseOperations(
+            TypeSelector types, long requiredSeqNo, long toSeqNo, BuildMemory.GrowingReservation growth) {
+        long unreservedBytes = builder.getUsedBytes() + UNRESERVED_GROWTH_BYTES;
         OperationParser parser = new OperationParser(source::getMapping, types, builder, deletedSeqNos::add)
                 .withTimestampEstimates(source.estimatesTimestamps());
         OperationCursor cursor = new OperationCursor(source, version.lastSeqNo + 1, toSeqNo);
         while (cursor.hasOperation()) {
             if (cursor.peekSeqNo() <= requiredSeqNo) {
                 cursor.parseNextOperation(parser);
-            } else if (!cursor.tryParseNextOperation(parser, builder.getMaxNextSourceBytes())) {
+            } else if (!growth.tryGrowTo(builder.getUsedBytes() - unreservedBytes)
+                    || !cursor.tryParseNextOperation(parser, builder.getMaxNextSourceBytes())) {
                 break;
             }
             operationCount++;

@@ -115,6 +115,36 @@ class OpenTailTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mergesAndAppendsMuchOnlyInReservedMemory(boolean merges, @TempDir Path directory) throws Exception {
+        BuildMemory memory = new BuildMemory(64 << 20);
+        try (ShardIndex index = new ShardIndex(
+                        directory, history, new IndexResources(64 << 20, Runnable::run, _ -> {}, memory));
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            index.indexOperations(appendDocuments(10));
+            index.indexOperations(appendDocuments(10));
+            long lastSeqNo = appendDocuments(merges ? 0 : 50_000);
+            Future<?> work;
+            try (Closeable _ = memory.reserveBytes(64 << 20)) {
+                work = executor.submit(() -> {
+                    index.appendOperations(lastSeqNo);
+                    if (merges) {
+                        index.getMerger().forceMerge();
+                    }
+                    return null;
+                });
+                while (memory.getWaitingThreadCount() == 0 && !work.isDone()) {
+                    Thread.yield();
+                }
+                assertThat(work).isNotDone();
+            }
+            work.get();
+            assertThat(countDocuments(index)).isEqualTo(lastSeqNo + 1);
+            memory.reserveBytes(64 << 20).close();
+        }
+    }
+
     private static int countDocuments(ShardIndex index) {
         try (SearchView view = index.acquireView()) {
             return view.getReader().numDocs();

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -49,6 +51,29 @@ class SearchMemoryAccountingTest {
                 index.appendOperations(history.appendOperation("id-" + number, source));
             }
             assertThat(index.getTailBytes()).isBetween(30L * 1536, 200L << 10);
+        }
+    }
+
+    @Test
+    void viewReportsWhatLaterVersionsReplace() throws IOException {
+        MemoryOperationSource history = new MemoryOperationSource("{}");
+        String source = IntStream.range(0, 500)
+                .mapToObj(field -> "\"number" + field + "\":7")
+                .collect(Collectors.joining(",", "{", "}"));
+        try (ShardIndex index = new ShardIndex(directory, history, new IndexResources(64 << 20, Runnable::run))) {
+            Map<Object, Long> bytesByObject = new HashMap<>();
+            for (int number = 0; number < 10; number++) {
+                index.appendOperations(history.appendOperation("id-" + number, source));
+                try (SearchView view = index.acquireView();
+                        SearchView sameVersion = index.acquireView()) {
+                    view.forEachRetainedObject(bytesByObject::put);
+                    sameVersion.forEachRetainedObject(bytesByObject::put);
+                }
+            }
+            assertThat(bytesByObject.values().stream()
+                            .mapToLong(Long::longValue)
+                            .sum())
+                    .isBetween(10L * 500 * 100, 10L * 500 * 200);
         }
     }
 

@@ -36,7 +36,7 @@ record RestoredField(SegmentData data, @Nullable FieldEntry field, int documentC
     private static final int WINDOW_SIZE = 1024;
 
     /** A restoration is not preempted, so at most one runs per processor. */
-    private static final long BUFFER_BYTES = Math.clamp(
+    static final long BUFFER_BYTES = Math.clamp(
             Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors(), 4 << 20, 32 << 20);
 
     /**

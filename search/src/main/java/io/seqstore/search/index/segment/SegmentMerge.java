@@ -9,6 +9,7 @@ import io.seqstore.search.index.format.SegmentWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One merge of adjacent segments. It keeps the order of documents, and drops those that are deleted at its start. */
 public final class SegmentMerge {
+    private static final long BYTES_PER_DOCUMENT = 32;
+    private static final long BYTES_PER_INPUT_FIELD = 256;
+
     private final List<SegmentLeaf> inputs;
     private final List<DocumentMap> documentMaps = new ArrayList<>();
     private final int documentCount;
@@ -32,6 +36,17 @@ public final class SegmentMerge {
             base += input.numDocs();
         }
         documentCount = base;
+    }
+
+    public static long estimateHeapBytes(List<SegmentLeaf> inputs) {
+        long byteCount = 0;
+        boolean mayRestore = false;
+        for (SegmentLeaf input : inputs) {
+            Collection<FieldEntry> fields = input.segment.getFields().entries().values();
+            byteCount += BYTES_PER_DOCUMENT * input.maxDoc() + BYTES_PER_INPUT_FIELD * fields.size();
+            mayRestore |= fields.stream().anyMatch(field -> field.hashes() != null || field.hashedTokens() != null);
+        }
+        return byteCount + (mayRestore ? RestoredField.BUFFER_BYTES : 0);
     }
 
     /** Returns the merged segment, or null if no document is live. */

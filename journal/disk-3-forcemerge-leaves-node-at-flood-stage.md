@@ -8,6 +8,6 @@
 
 **Cost.** During a forced merge, a node can enter and leave the flood stage repeatedly.
 
-**Not covered.** The temporary files of a compaction, or of an eager merge just above the flood stage, can still start the hysteresis.
+**Not covered.** The temporary files of a compaction, or of an eager merge just above the flood stage, could still start the hysteresis; see [open-53](open-53-temporary-files-start-the-hysteresis.md).
 
 **Test.** `DiskBudgetTest.shortageStartsTheHysteresisOnlyIfItOutlastsForcedMerges`.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.common.Release;
 import io.seqstore.common.RequestTrace;
@@ -382,6 +383,7 @@ public final class DistributedSearch implements AutoCloseable {
 
         /** Each node returns its hits in the order of the page. */
         List<BytesRef> fetchHits(List<Hit> hits, int from, PhaseTrace fetchTrace) throws InterruptedException {
+            FaultPoints.hit("search.before_fetch");
             List<Hit> pageHits = hits.subList(Math.min(from, hits.size()), hits.size());
             PendingResponses<RemoteContext> pending = new PendingResponses<>(peers, task);
             pageHits.stream().collect(Collectors.groupingBy(this::getContext)).forEach((context, contextHits) -> {

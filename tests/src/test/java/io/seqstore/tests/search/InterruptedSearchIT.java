@@ -3,6 +3,7 @@ package io.seqstore.tests.search;
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -244,6 +245,38 @@ class InterruptedSearchIT {
             assertThat(client.get("/logs/_search?scroll=10m").status()).isEqualTo(429);
             ids.forEach(id -> client.send("DELETE", "/_pit", Map.of("id", id)).requireSuccess());
             client.get("/logs/_search?scroll=10m").requireSuccess();
+        }
+    }
+
+    @Test
+    void pointInTimeOutlastsAPauseOfItsCoordinatorBeforeTheFetch(@TempDir Path directory) throws Exception {
+        NodeFaults faults = new NodeFaults(directory);
+        try (TestCluster cluster = TestCluster.builder(2)
+                .withDedicatedControllers()
+                .withJvmOption(faults.installAgent())
+                .start()) {
+            SampleLogs.createIndex(cluster, "logs", "{\"number_of_shards\":1,\"number_of_replicas\":0}", 0, 100);
+            String dataNode = cluster.findPrimaryNode("logs", 0);
+            String coordinator = dataNode.equals("node-1") ? "node-2" : "node-1";
+            JsonClient client = cluster.getClient(coordinator);
+            JsonNode id =
+                    client.post("/logs/_pit?keep_alive=10m").requireSuccess().required("id");
+            // With an offset, the hits need a second request.
+            Map<String, Object> body = Map.of("pit", Map.of("id", id.asText()), "from", 1);
+            IntPredicate hasContextCount = count ->
+                    SearchMemoryIT.readMetric(cluster.getClient(dataNode), "seqstore_search_open_contexts") == count;
+            CompletableFuture<JsonResponse> response;
+            try (var _ = faults.stallAtStage("search.before_fetch", coordinator)) {
+                response =
+                        CompletableFuture.supplyAsync(() -> client.post("/_search", body), Thread::startVirtualThread);
+                waitUntil("the query has a context", () -> hasContextCount.test(2));
+                cluster.pauseNode(coordinator);
+                waitUntil("only the point in time remains", () -> hasContextCount.test(1));
+                cluster.resumeNode(coordinator);
+            }
+
+            assertThat(response.join().status()).as(response.join().text()).isIn(200, 503);
+            waitUntil("the search succeeds", () -> client.post("/_search", body).isSuccessful());
         }
     }
 

@@ -80,7 +80,7 @@ final class QueryHandler {
         SearchTask task = runner.contexts().createTask(Duration.ofMillis(payload.readVarLong()));
         List<Hit> hits = payload.readList(reader -> new Hit(
                 reader.readVarInt(), reader.readVarInt(), Float.intBitsToFloat(reader.readInt()), new TypedValue[0]));
-        SearchContext context = runner.contexts().acquireContext(contextId, task);
+        SearchContext context = runner.contexts().acquireContextForFetch(contextId, task);
         runner.respondAndRelease(
                 message,
                 contextId,

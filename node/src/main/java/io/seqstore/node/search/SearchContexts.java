@@ -182,6 +182,19 @@ final class SearchContexts {
         return context;
     }
 
+    /**
+     * As {@link #acquireContext}, but with status 503. The context may have been {@linkplain #abandonRequests abandoned} while its point
+     * in time is open, which only a new query can tell.
+     */
+    SearchContext acquireContextForFetch(long contextId, SearchTask task) {
+        try {
+            return acquireContext(contextId, task);
+        } catch (StoreException _) {
+            throw StoreException.ofUnavailableShard(
+                    "the search context [" + contextId + "] ended before its fetch phase");
+        }
+    }
+
     void removeContext(long contextId) {
         SearchContext context = contexts.remove(contextId);
         if (context != null) {

@@ -135,7 +135,7 @@ class OpenTailTest {
                     return null;
                 });
                 while (memory.getWaitingThreadCount() == 0 && !work.isDone()) {
-                    Thread.yield();
+                    Thread.onSpinWait();
                 }
                 assertThat(work).isNotDone();
             }

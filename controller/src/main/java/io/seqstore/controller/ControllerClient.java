@@ -4,6 +4,7 @@ import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.UnreachablePeers;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.DiskState;
@@ -37,6 +38,7 @@ import io.seqstore.transport.MessageTypes;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,6 +89,7 @@ public final class ControllerClient implements AutoCloseable {
     private volatile Supplier<Map<ShardId, Long>> writeCounters = Map::of;
     private volatile Supplier<Set<String>> impairedPeers = Set::of;
     private volatile Supplier<Set<String>> outlierPeers = Set::of;
+    private volatile Supplier<UnreachablePeers> unreachablePeers = () -> UnreachablePeers.NONE;
     private volatile long loadEndMillis = Long.MIN_VALUE;
     private volatile BooleanSupplier floodStage = () -> false;
     private volatile BooleanSupplier diskFailed = () -> false;
@@ -202,6 +205,11 @@ public final class ControllerClient implements AutoCloseable {
     public void setImpairedPeers(Supplier<Set<String>> impairedNames, Supplier<Set<String>> outlierNames) {
         impairedPeers = impairedNames;
         outlierPeers = outlierNames;
+    }
+
+    /** Supplies {@link NodeUsage#unreachablePeers}. It must not block. */
+    public void setUnreachablePeers(Supplier<UnreachablePeers> peers) {
+        unreachablePeers = peers;
     }
 
     /** Sets {@link NodeUsage#loaded} and {@link Heartbeat#loaded} for one interval of the reports. */
@@ -388,7 +396,10 @@ public final class ControllerClient implements AutoCloseable {
         if (node != null
                 && (node.isAtFloodStage() != floodStage.getAsBoolean()
                         || (node.diskState() == DiskState.FAILED && !failed)
-                        || linkReports.tryStartReport(impairedPeers.get(), ports.getMonotonicMillis()))) {
+                        || linkReports.tryStartReport(
+                                getImpairedPeers(),
+                                unreachablePeers.get().getReportedNames(),
+                                ports.getMonotonicMillis()))) {
             requestUsageReport();
         }
         NodeAddress leader = leaderRequests.getLeader();
@@ -401,12 +412,20 @@ public final class ControllerClient implements AutoCloseable {
                                     diskUsedFraction,
                                     false,
                                     Map.of(),
-                                    impairedPeers.get(),
+                                    getImpairedPeers(),
                                     true,
                                     outlierPeers.get(),
-                                    false)
+                                    false,
+                                    unreachablePeers.get().getReportedNames())
                             .encode());
         }
+    }
+
+    /** Pings are small, so they miss the links that drop large packets. */
+    private Set<String> getImpairedPeers() {
+        Set<String> nodeNames = new HashSet<>(impairedPeers.get());
+        nodeNames.addAll(unreachablePeers.get().nodeNames());
+        return nodeNames;
     }
 
     private void reportUsage() {
@@ -418,10 +437,11 @@ public final class ControllerClient implements AutoCloseable {
                         diskUsedFraction,
                         floodStage.getAsBoolean(),
                         usageSampler.sampleWriteRates(writeCounters.get(), ports.getMonotonicMillis()),
-                        impairedPeers.get(),
+                        getImpairedPeers(),
                         diskFailed.getAsBoolean(),
                         outlierPeers.get(),
-                        isLoaded());
+                        isLoaded(),
+                        unreachablePeers.get().getReportedNames());
                 network.send(leader, MessageTypes.REPORT_USAGE, usage.encode());
             }
         } catch (IOException e) {

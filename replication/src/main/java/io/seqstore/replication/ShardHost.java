@@ -193,6 +193,11 @@ public final class ShardHost {
         context.setHealthVerdict(verdict);
     }
 
+    /** Sets the nodes that this one reaches neither directly nor through a relay. No copy catches up across such a link. */
+    public void setUnreachableNodes(Set<String> nodeNames) {
+        context.setUnreachableNodes(nodeNames);
+    }
+
     /**
      * Returns the nodes with a copy that lagged or did not answer since the last call, and those of the replicas with which such a
      * copy is compared. The driver measures their links.

@@ -36,6 +36,7 @@ public final class MessageTypes {
     public static final int PRESSURE = declareType(43, FEATURE_LEVEL_0_3_0);
     public static final int KEEP_ALIVE = declareType(60, FEATURE_LEVEL_0_3_0);
     public static final int RELAY = declareType(175, FEATURE_LEVEL_0_4_0);
+    public static final int RELAYED_REPLICATION = declareType(176, FEATURE_LEVEL_0_5_0);
     public static final int SEALED_BATCH = declareType(182, FEATURE_LEVEL_0_4_0);
     public static final int BACKLOG_CHARGES = declareType(218, FEATURE_LEVEL_0_4_0);
 

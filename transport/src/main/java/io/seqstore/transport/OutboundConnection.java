@@ -119,9 +119,10 @@ final class OutboundConnection extends Connection {
 
     /** Runs on the event loop, also while the channel is still connecting. */
     void reportIfSilent() {
-        boolean isSilent =
-                !hasStartedWriting() || (awaitingBytes && System.nanoTime() - awaitingSinceNanos >= SILENCE_NANOS);
-        if (isSilent && !pendingRequests.isEmpty()) {
+        // One-way messages draw no answer, so only the ping of the previous check shows their silence.
+        boolean isAnswerDue = !pendingRequests.isEmpty() || unansweredCheckCount > 1;
+        boolean isSilent = awaitingBytes && System.nanoTime() - awaitingSinceNanos >= SILENCE_NANOS;
+        if (hasStartedWriting() ? isAnswerDue && isSilent : !closed) {
             silenceListener.run();
         }
     }

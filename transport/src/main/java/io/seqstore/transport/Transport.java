@@ -187,7 +187,7 @@ public final class Transport implements AutoCloseable {
         disconnectListeners.add(listener);
     }
 
-    /** Calls {@code listener} every second while a request is pending on a connection on which the peer has answered nothing for 500 ms. */
+    /** Calls {@code listener} every second while a request or ping is pending on a connection on which the peer has answered nothing for 500 ms, and once if a connection is not open after a second. */
     public void addSilenceListener(BiConsumer<NodeAddress, Lane> listener) {
         silenceListeners.add(listener);
     }

@@ -26,7 +26,7 @@ public record ClusterHealth(
         GREEN,
         /** Every shard accepts writes, from clients or from its restore. */
         YELLOW,
-        /** A shard {@linkplain #refusesWrites refuses writes}. */
+        /** A shard {@linkplain #refusesWrites refuses writes}, or {@linkplain #hasCutOffPrimary they do not reach it}. */
         RED
     }
 
@@ -71,7 +71,7 @@ public record ClusterHealth(
                 ? Status.GREEN
                 : Status.YELLOW;
         return new ClusterHealth(
-                refusesWrites(metadata, shard) ? Status.RED : status,
+                refusesWrites(metadata, shard) || hasCutOffPrimary(metadata, shard) ? Status.RED : status,
                 hasPrimary ? 1 : 0,
                 activeCount,
                 initializingCount,
@@ -95,6 +95,13 @@ public record ClusterHealth(
         return !metadata.hasStartedPrimary(shard)
                 || !shard.permitsWrites(minInSyncCopies)
                 || startedCount < minInSyncCopies;
+    }
+
+    /** Returns whether some ready node has no route to the shard's primary. */
+    public static boolean hasCutOffPrimary(ClusterMetadata metadata, ShardMetadata shard) {
+        String primaryNode = shard.primaryNode();
+        NodeMetadata node = primaryNode == null ? null : metadata.findNode(primaryNode);
+        return node != null && node.cutOffFromPeers();
     }
 
     /** Returns the status to report. Without a controller quorum no copy can fail over, and the counts may be stale. */

@@ -16,6 +16,8 @@ import io.seqstore.common.wire.WireWriter;
  * @param stateSinceMillis controller time at which {@code state} or {@code incarnation} last changed
  * @param draining an operator asked for all copies to be moved off this node
  * @param linksImpaired the node reaches the controllers, but its links to replication peers are slow or broken
+ * @param cutOffFromPeers the node reaches the controllers, but a ready node reaches it neither directly nor through a relay. From
+ *     feature level 4.
  */
 public record NodeMetadata(
         NodeDescriptor descriptor,
@@ -27,9 +29,11 @@ public record NodeMetadata(
         boolean draining,
         DiskState diskState,
         boolean linksImpaired,
-        DiskConfirmation diskConfirmation) {
+        DiskConfirmation diskConfirmation,
+        boolean cutOffFromPeers) {
     private static final int DRAINING_FLAG = 1;
     private static final int LINKS_IMPAIRED_FLAG = 2;
+    private static final int CUT_OFF_FLAG = 4;
 
     public NodeMetadata(
             NodeDescriptor descriptor,
@@ -51,7 +55,8 @@ public record NodeMetadata(
                 draining,
                 diskState,
                 linksImpaired,
-                DiskConfirmation.COMPLETE);
+                DiskConfirmation.COMPLETE,
+                false);
     }
 
     public String name() {
@@ -99,7 +104,8 @@ public record NodeMetadata(
                 draining,
                 diskState,
                 linksImpaired,
-                diskConfirmation);
+                diskConfirmation,
+                cutOffFromPeers);
     }
 
     public NodeMetadata withDraining(boolean newDraining) {
@@ -113,7 +119,8 @@ public record NodeMetadata(
                 newDraining,
                 diskState,
                 linksImpaired,
-                diskConfirmation);
+                diskConfirmation,
+                cutOffFromPeers);
     }
 
     public NodeMetadata withDiskState(DiskState newDiskState) {
@@ -127,7 +134,8 @@ public record NodeMetadata(
                 draining,
                 newDiskState,
                 linksImpaired,
-                diskConfirmation);
+                diskConfirmation,
+                cutOffFromPeers);
     }
 
     public NodeMetadata withLinksImpaired(boolean newLinksImpaired) {
@@ -141,7 +149,23 @@ public record NodeMetadata(
                 draining,
                 diskState,
                 newLinksImpaired,
-                diskConfirmation);
+                diskConfirmation,
+                cutOffFromPeers);
+    }
+
+    public NodeMetadata withCutOffFromPeers(boolean newCutOffFromPeers) {
+        return new NodeMetadata(
+                descriptor,
+                incarnation,
+                oldestTrustedIncarnation,
+                oldestProvenIncarnation,
+                state,
+                stateSinceMillis,
+                draining,
+                diskState,
+                linksImpaired,
+                diskConfirmation,
+                newCutOffFromPeers);
     }
 
     public NodeMetadata withDiskConfirmation(DiskConfirmation newConfirmation) {
@@ -155,7 +179,8 @@ public record NodeMetadata(
                 draining,
                 diskState,
                 linksImpaired,
-                newConfirmation);
+                newConfirmation,
+                cutOffFromPeers);
     }
 
     public static NodeMetadata readFrom(WireReader reader) {
@@ -182,7 +207,8 @@ public record NodeMetadata(
                 (flags & LINKS_IMPAIRED_FLAG) != 0,
                 reader.hasRemaining()
                         ? new DiskConfirmation(reader.readVarLong(), reader.readBoolean())
-                        : DiskConfirmation.COMPLETE);
+                        : DiskConfirmation.COMPLETE,
+                (flags & CUT_OFF_FLAG) != 0);
     }
 
     public void writeTo(WireWriter writer) {
@@ -196,7 +222,9 @@ public record NodeMetadata(
                 .writeVarLong(oldestProvenIncarnation)
                 .writeEnum(state);
         writer.writeVarLong(stateSinceMillis)
-                .writeByte((draining ? DRAINING_FLAG : 0) | (linksImpaired ? LINKS_IMPAIRED_FLAG : 0))
+                .writeByte((draining ? DRAINING_FLAG : 0)
+                        | (linksImpaired ? LINKS_IMPAIRED_FLAG : 0)
+                        | (cutOffFromPeers ? CUT_OFF_FLAG : 0))
                 .writeEnum(diskState);
         if (!diskConfirmation.equals(DiskConfirmation.COMPLETE)) {
             writer.writeVarLong(diskConfirmation.oldestIncarnation()).writeBoolean(diskConfirmation.pending());

@@ -28,6 +28,9 @@ public final class AllocationExplainer {
                     : "the assigned nodes are creating the new shard";
         } else if (!metadata.hasStartedPrimary(shard)) {
             return new PromotionAdvisor(metadata, shard).explainMissingPrimary();
+        } else if (ClusterHealth.hasCutOffPrimary(metadata, shard)) {
+            return "other nodes reach the primary's node [" + shard.primaryNode()
+                    + "] neither directly nor through a relay: repair its links, and check their MTU";
         } else if (health.status() == ClusterHealth.Status.GREEN) {
             return health.relocatingShards() > 0
                     ? "all copies are in sync, and one is relocating"

@@ -1,5 +1,6 @@
 package io.seqstore.controller.allocation;
 
+import io.seqstore.common.UnreachablePeers;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -41,6 +42,19 @@ public final class NodeReadiness {
             return null;
         }
         return node.linksImpaired() ? "its peers find it slow or unreachable" : "its copies are catching up";
+    }
+
+    /** As the other overload, on the node itself. If the node is ready despite {@code unreachablePeers}, their shards are red. */
+    public static @Nullable String findObstacle(
+            ClusterMetadata metadata, String nodeName, UnreachablePeers unreachablePeers, long wallClockMillis) {
+        String obstacle = findObstacle(metadata, nodeName, wallClockMillis);
+        NodeMetadata node = metadata.findNode(nodeName);
+        if (obstacle == null
+                && !unreachablePeers.nodeNames().isEmpty()
+                && (unreachablePeers.cutOff() || (node != null && node.linksImpaired()))) {
+            return "it cannot reach other data nodes";
+        }
+        return obstacle;
     }
 
     /** Returns whether {@code stoppedNodes} include every data node that is ready, although another would keep running. */

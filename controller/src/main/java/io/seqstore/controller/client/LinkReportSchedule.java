@@ -9,17 +9,21 @@ public final class LinkReportSchedule {
 
     private Set<String> latestPeers = Set.of();
     private Set<String> previousPeers = Set.of();
+    private Set<String> latestUnreachablePeers = Set.of();
     private long nextReportMillis = Long.MIN_VALUE;
 
     /** Returns whether the caller must send a report. */
-    public boolean tryStartReport(Set<String> impairedPeers, long nowMillis) {
+    public boolean tryStartReport(Set<String> impairedPeers, Set<String> unreachablePeers, long nowMillis) {
         if (nowMillis < nextReportMillis
-                || (impairedPeers.equals(latestPeers) && previousPeers.containsAll(impairedPeers))) {
+                || (impairedPeers.equals(latestPeers)
+                        && previousPeers.containsAll(impairedPeers)
+                        && unreachablePeers.equals(latestUnreachablePeers))) {
             return false;
         }
         nextReportMillis = nowMillis + INTERVAL_MILLIS;
         previousPeers = latestPeers;
         latestPeers = impairedPeers;
+        latestUnreachablePeers = unreachablePeers;
         return true;
     }
 }

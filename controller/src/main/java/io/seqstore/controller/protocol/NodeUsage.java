@@ -14,6 +14,7 @@ import java.util.Set;
  * @param impairedPeers the nodes to which the node's links are slow or broken
  * @param outlierPeers those of {@code impairedPeers} that are much slower than another peer
  * @param loaded the node has been short of processor time in the last 5 s
+ * @param unreachablePeers those of {@code impairedPeers} that no relay reaches either, unless the node reaches no data node at all
  */
 public record NodeUsage(
         double diskUsedFraction,
@@ -22,7 +23,19 @@ public record NodeUsage(
         Set<String> impairedPeers,
         boolean diskFailed,
         Set<String> outlierPeers,
-        boolean loaded) {
+        boolean loaded,
+        Set<String> unreachablePeers) {
+    public NodeUsage(
+            double diskUsedFraction,
+            boolean atFloodStage,
+            Map<ShardId, Double> writeRates,
+            Set<String> impairedPeers,
+            boolean diskFailed,
+            Set<String> outlierPeers,
+            boolean loaded) {
+        this(diskUsedFraction, atFloodStage, writeRates, impairedPeers, diskFailed, outlierPeers, loaded, Set.of());
+    }
+
     public NodeUsage(
             double diskUsedFraction, boolean atFloodStage, Map<ShardId, Double> writeRates, Set<String> impairedPeers) {
         this(diskUsedFraction, atFloodStage, writeRates, impairedPeers, false, Set.of(), false);
@@ -42,7 +55,8 @@ public record NodeUsage(
                 Set.copyOf(reader.readList(WireReader::readString)),
                 reader.hasRemaining() && reader.readBoolean(),
                 reader.hasRemaining() ? Set.copyOf(reader.readList(WireReader::readString)) : Set.of(),
-                reader.hasRemaining() && reader.readBoolean());
+                reader.hasRemaining() && reader.readBoolean(),
+                reader.hasRemaining() ? Set.copyOf(reader.readList(WireReader::readString)) : Set.of());
     }
 
     public WireWriter encode() {
@@ -54,6 +68,7 @@ public record NodeUsage(
         return writer.writeCollection(impairedPeers, (nodeName, output) -> output.writeString(nodeName))
                 .writeBoolean(diskFailed)
                 .writeCollection(outlierPeers, (nodeName, output) -> output.writeString(nodeName))
-                .writeBoolean(loaded);
+                .writeBoolean(loaded)
+                .writeCollection(unreachablePeers, (nodeName, output) -> output.writeString(nodeName));
     }
 }

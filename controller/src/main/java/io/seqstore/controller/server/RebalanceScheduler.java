@@ -1,9 +1,11 @@
 package io.seqstore.controller.server;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -115,6 +117,19 @@ public final class RebalanceScheduler {
         }
     }
 
+    /** The reports of {@code impairedNodes} do not count, because such a node is not ready while it has an unreachable peer. */
+    private Set<String> findCutOffNodes(ClusterMetadata metadata, Set<String> impairedNodes) {
+        Set<String> nodeNames = new HashSet<>();
+        if (FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_5_0)) {
+            usageByNode.forEach((reporter, usage) -> {
+                if (metadata.getNode(reporter).isLive() && !impairedNodes.contains(reporter)) {
+                    nodeNames.addAll(usage.unreachablePeers());
+                }
+            });
+        }
+        return nodeNames;
+    }
+
     /** Called every {@link #INTERVAL_MILLIS} on the leader. */
     public List<Command> planRound(ClusterMetadata metadata, long nowMillis) {
         List<Command> commands = new ArrayList<>();
@@ -127,11 +142,15 @@ public final class RebalanceScheduler {
                 .removeIf(millis -> Math.abs(nowMillis - millis) >= FILLED_TARGET_RETRY_MILLIS);
         writeRates.replaceAll((shardId, rate) -> rate * (1 - smoothing));
         Set<String> impairedNodes = impairedLinks.findResponsibleNodes(metadata);
+        Set<String> cutOffNodes = findCutOffNodes(metadata, impairedNodes);
         for (NodeMetadata node : metadata.getNodes()) {
             NodeUsage usage = usageByNode.get(node.name());
             boolean impaired = impairedNodes.contains(node.name());
             if (impaired != node.linksImpaired()) {
                 commands.add(new Command.SetLinksImpaired(node.name(), impaired));
+            }
+            if (cutOffNodes.contains(node.name()) != node.cutOffFromPeers()) {
+                commands.add(new Command.SetCutOffFromPeers(node.name(), !node.cutOffFromPeers()));
             }
             if (usage != null && node.isLive()) {
                 usage.writeRates().forEach((shardId, rate) -> writeRates.merge(shardId, rate * smoothing, Double::sum));

@@ -68,6 +68,7 @@ public sealed interface Command {
                         reader.hasRemaining() ? PromotionConditions.readFrom(reader) : null);
             case 14 -> new AcceptMetadataLoss(reader.readLong());
             case 15 -> new SetLinksImpaired(reader.readString(), reader.readBoolean());
+            case 43 -> new SetCutOffFromPeers(reader.readString(), reader.readBoolean());
             case 16 -> new FinalizeFeatureLevel(reader.readVarInt());
             case 17 -> new MarkSearchReady(reader.readShardId(), reader.readString(), reader.readVarLong());
             case 20 ->
@@ -276,6 +277,14 @@ public sealed interface Command {
         @Override
         public void writeFields(WireWriter writer) {
             writer.writeByte(15).writeString(nodeName).writeBoolean(linksImpaired);
+        }
+    }
+
+    /** From feature level 4. */
+    record SetCutOffFromPeers(String nodeName, boolean cutOff) implements Command {
+        @Override
+        public void writeFields(WireWriter writer) {
+            writer.writeByte(43).writeString(nodeName).writeBoolean(cutOff);
         }
     }
 

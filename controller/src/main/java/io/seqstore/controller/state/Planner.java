@@ -160,6 +160,8 @@ public final class Planner {
                 nodes.updateNode(set.nodeName(), node -> node.withDiskState(set.diskState()));
             case Command.SetLinksImpaired set ->
                 nodes.updateNode(set.nodeName(), node -> node.withLinksImpaired(set.linksImpaired()));
+            case Command.SetCutOffFromPeers set ->
+                nodes.updateNode(set.nodeName(), node -> node.withCutOffFromPeers(set.cutOff()));
             case Command.RecordFinalPosition position -> nodes.recordFinalPosition(position);
             case Command.FinalizeFeatureLevel(int level) -> FeatureLevelPlanner.finalizeLevel(editor, level);
             case Command.RemoveNode remove -> nodes.removeNode(remove.nodeName(), shards);

@@ -1,21 +1,21 @@
 package io.seqstore.node.peer;
 
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.peer.RequestRelay.Header;
+import io.seqstore.replication.health.RouteTable;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.MessageTypes;
 import io.seqstore.transport.Transport;
 import io.seqstore.transport.TransportException;
 import java.time.Duration;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +25,7 @@ public final class Peers {
     private final String localNodeName;
     private final Transport transport;
     private final Supplier<ClusterMetadata> metadataSupplier;
-    private final Set<String> silentNodes = ConcurrentHashMap.newKeySet();
-    private final Map<String, String> relaysByNode = new ConcurrentHashMap<>();
+    private final RouteTable routes = new RouteTable();
 
     public Peers(String localNodeName, Transport transport, Supplier<ClusterMetadata> metadataSupplier) {
         this.localNodeName = localNodeName;
@@ -54,7 +53,11 @@ public final class Peers {
 
     /** Returns whether the node has stopped answering this one, although the controllers reach it. */
     public boolean isSilent(String nodeName) {
-        return silentNodes.contains(nodeName);
+        return routes.isSilent(nodeName);
+    }
+
+    public RouteTable getRoutes() {
+        return routes;
     }
 
     /** Registers a handler that answers each request with the outcome of a future. */
@@ -63,9 +66,25 @@ public final class Peers {
                 messageType, message -> message.respondWhenComplete(handler.apply(message.getPayload())));
     }
 
-    /** The messages of the DATA lane are those of replication, which needs the direct link. */
+    /** A relay hides the sender, so a relayed frame names it. A node of a release before 0.5.0 gets its frames only directly. */
+    public void sendReplicationFrame(String nodeName, Lane lane, WireWriter frame) {
+        String relayNode = findRelay(nodeName, lane);
+        if (relayNode != null
+                && FeatureLevels.isSupportedByNode(getMetadata(), nodeName, Release.FEATURE_LEVEL_0_5_0)) {
+            WireWriter namedFrame =
+                    new WireWriter().writeString(localNodeName).writeRawBytes(frame.getBuffer(), 0, frame.getLength());
+            sendMessage(nodeName, relayNode, lane, MessageTypes.RELAYED_REPLICATION, namedFrame);
+        } else {
+            sendMessage(nodeName, null, lane, MessageTypes.REPLICATION, frame);
+        }
+    }
+
     public void sendMessage(String nodeName, Lane lane, int messageType, WireWriter payload) {
-        String relayNode = lane == Lane.SEARCH ? findRelay(nodeName, lane) : null;
+        sendMessage(nodeName, findRelay(nodeName, lane), lane, messageType, payload);
+    }
+
+    private void sendMessage(
+            String nodeName, @Nullable String relayNode, Lane lane, int messageType, WireWriter payload) {
         NodeMetadata node = getMetadata().findNode(relayNode == null ? nodeName : relayNode);
         if (node != null && relayNode == null) {
             transport.send(node.getAddress(), lane, messageType, payload);
@@ -144,22 +163,8 @@ public final class Peers {
                 : request.apply(node.getAddress());
     }
 
-    void markSilent(String nodeName) {
-        silentNodes.add(nodeName);
-    }
-
-    /** Returns whether the relay has changed. */
-    boolean setRelay(String nodeName, String relayNode) {
-        return !relayNode.equals(relaysByNode.put(nodeName, relayNode));
-    }
-
-    void clearSilence(String nodeName) {
-        relaysByNode.remove(nodeName);
-        silentNodes.remove(nodeName);
-    }
-
+    /** The CONTROL lane measures the direct link. */
     private @Nullable String findRelay(String nodeName, Lane lane) {
-        String relayNode = relaysByNode.get(nodeName);
-        return relayNode != null && RequestRelay.LANES.contains(lane) ? relayNode : null;
+        return lane == Lane.CONTROL ? null : routes.findRelay(nodeName);
     }
 }

@@ -9,7 +9,6 @@ import io.seqstore.transport.MessageTypes;
 import io.seqstore.transport.Transport;
 import io.seqstore.transport.TransportException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -18,9 +17,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * relayed request is delivered at most once like any other. The receiver sees the relay as the sender. Thread-safe.
  */
 final class RequestRelay {
-    /** Replication and the measurement of links must see the real link, so they are not relayed. */
-    static final List<Lane> LANES = List.of(Lane.DATA, Lane.SEARCH);
-
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
     /** The method of {@link Transport} that forwards a payload. */

@@ -3,7 +3,6 @@ package io.seqstore.node.shard;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
-import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.peer.Peers;
 import io.seqstore.node.shard.health.NodePressure;
 import io.seqstore.node.shard.health.PressureMonitor;
@@ -12,7 +11,6 @@ import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.transport.BlockableEventLoop;
 import io.seqstore.transport.Disconnection;
-import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.MessageTypes;
 import io.seqstore.transport.Transport;
@@ -34,11 +32,15 @@ public final class ShardLoops {
         this.pressure = pressure;
         Transport transport = peers.getTransport();
         for (BlockableEventLoop thread : transport.getDataLoops()) {
-            CoalescingOutbox outbox =
-                    new CoalescingOutbox(this::sendFrame, pressure::getLocalPressure, ShardLoop::getMonotonicMillis);
+            CoalescingOutbox outbox = new CoalescingOutbox(
+                    peers::sendReplicationFrame, pressure::getLocalPressure, ShardLoop::getMonotonicMillis);
             loops.add(new ShardLoop(thread, outbox));
         }
-        transport.registerHandler(MessageTypes.REPLICATION, this::dispatchFrame);
+        transport.registerHandler(
+                MessageTypes.REPLICATION, frame -> dispatchFrame(frame.getSender(), frame.getPayload()));
+        transport.registerHandler(
+                MessageTypes.RELAYED_REPLICATION,
+                frame -> dispatchFrame(frame.getPayload().readString(), frame.getPayload()));
         transport.addDisconnectListener(this::dispatchDisconnection);
     }
 
@@ -61,14 +63,7 @@ public final class ShardLoops {
         }
     }
 
-    /** Replicas answer on their own connections, so a copy stays in sync only if its node can also send writes to the primary's. */
-    private void sendFrame(String nodeName, Lane lane, WireWriter frame) {
-        peers.sendMessage(nodeName, lane, MessageTypes.REPLICATION, frame);
-    }
-
-    private void dispatchFrame(InboundMessage frame) {
-        String sender = frame.getSender();
-        WireReader reader = frame.getPayload();
+    private void dispatchFrame(String sender, WireReader reader) {
         pressure.recordPeerPressure(sender, NodePressure.readFrom(reader));
         while (reader.hasRemaining()) {
             ShardMessage message = ShardMessage.readFrom(reader);
@@ -93,7 +88,9 @@ public final class ShardLoops {
             return;
         }
         for (NodeMetadata node : peers.getMetadata().getNodes()) {
-            if (node.getAddress().equals(disconnection.peer())) {
+            // The direct connection closes seconds after a relay has replaced it.
+            if (node.getAddress().equals(disconnection.peer())
+                    && peers.getRoutes().findRelay(node.name()) == null) {
                 notifyHosts(host -> host.onPeerDisconnected(node.name()));
             }
         }

@@ -158,8 +158,8 @@ class SilenceMonitorTest {
 
     @Test
     void relayReportsWhetherAFailedRequestMayHaveBeenDelivered() throws InterruptedException {
-        coordinator.markSilent("primary");
-        coordinator.setRelay("primary", "first");
+        coordinator.getRoutes().markSilent("primary");
+        coordinator.getRoutes().setRelay("primary", "first");
         responsePermit = new CompletableFuture<>();
         CompletableFuture<WireReader> response = sendWrite("delivered");
         assertThat(deliveries.take()).isEqualTo("delivered from first");
@@ -181,8 +181,8 @@ class SilenceMonitorTest {
                 null);
         transports.put("first", transport);
         new RequestRelay(new Peers("first", transport, () -> createMetadata(false)), 1).registerHandler();
-        coordinator.markSilent("primary");
-        coordinator.setRelay("primary", "first");
+        coordinator.getRoutes().markSilent("primary");
+        coordinator.getRoutes().setRelay("primary", "first");
         responsePermit = new CompletableFuture<>();
         CompletableFuture<WireReader> accepted = sendWrite("accepted");
 

@@ -71,6 +71,10 @@ public final class CopyContext {
 
     /** As {@link #sendMessage}, but may wait for a frame to the same node if {@code lazy}. */
     public void sendMessage(String nodeName, long replicaIncarnation, long sessionId, Payload payload, boolean lazy) {
+        // Where only large packets are lost, a copy could otherwise be admitted between two stalls of the connection.
+        if (host.isUnreachable(nodeName) && !(isInSync && getShard().findInSyncCopy(nodeName) != null)) {
+            return;
+        }
         ShardMessage message = new ShardMessage(getShardId(), log.getTerm(), replicaIncarnation, sessionId, payload);
         if (lazy) {
             host.getPorts().outbox().sendMessageLazily(nodeName, message);

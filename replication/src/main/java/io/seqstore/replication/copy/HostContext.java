@@ -31,6 +31,7 @@ public final class HostContext {
     private final RoundTripEstimate roundTrip = new RoundTripEstimate();
     private ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private HealthVerdict healthVerdict = HealthVerdict.NORMAL;
+    private Set<String> unreachableNodes = Set.of();
     private long lastClockMillis;
     private long nowMillis;
     private long lastId;
@@ -85,6 +86,15 @@ public final class HostContext {
 
     public void setHealthVerdict(HealthVerdict verdict) {
         healthVerdict = verdict;
+    }
+
+    /** Returns whether this node has no route to {@code nodeName}. */
+    public boolean isUnreachable(String nodeName) {
+        return !unreachableNodes.isEmpty() && unreachableNodes.contains(nodeName);
+    }
+
+    public void setUnreachableNodes(Set<String> nodeNames) {
+        unreachableNodes = nodeNames;
     }
 
     public void addLaggingNode(String nodeName) {

@@ -40,7 +40,7 @@ final class RemovalPolicy {
             // Writes time out with this copy, and only its removal lets health and allocation see that.
             return new Cause("no progress for stallMillis=" + health.getStallMillis(), true);
         } else if (health.isOverdue()
-                && hasImpairedLink(copy, peer)
+                && (hasImpairedLink(copy, peer) || copy.getHost().isUnreachable(node.name()))
                 && health.getSilenceMillis(copy.getNowMillis()) >= Timeouts.STALL_MILLIS) {
             return new Cause("its link is broken", true);
         } else if (!node.isReachable()) {

@@ -83,7 +83,10 @@ public final class MonitoringHandlers {
                         hasQuorum -> {
                             String obstacle = hasQuorum
                                     ? NodeReadiness.findObstacle(
-                                            metadataAccess.getMetadata(), node.getName(), System.currentTimeMillis())
+                                            metadataAccess.getMetadata(),
+                                            node.getName(),
+                                            node.getPeers().getRoutes().getUnreachablePeers(),
+                                            System.currentTimeMillis())
                                     : "no controller quorum";
                             if (obstacle == null && isWarmingUp.getAsBoolean()) {
                                 obstacle = "it is warming up";

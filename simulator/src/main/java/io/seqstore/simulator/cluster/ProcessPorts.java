@@ -200,9 +200,11 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
         cluster.getStageListener().onStage(envelope.getKind(), message.shardId(), node.getName(), nodeName);
         SimulatedHealthMonitor monitor = process.findHealthMonitor();
         NodeLoad load = monitor == null ? NodeLoad.NONE : monitor.getLoad();
+        String relayNode = monitor == null ? null : monitor.getRoutes().selectRelay(nodeName, envelope.isLarge());
         cluster.getNetwork()
                 .sendShardMessage(
                         envelope,
+                        relayNode == null ? null : cluster.getNode(relayNode),
                         decoded -> receiver.runOnHost(host -> {
                             SimulatedHealthMonitor peerMonitor =
                                     receiver.getProcess().findHealthMonitor();

@@ -22,6 +22,7 @@ public final class SimulatedHealthMonitor {
     private final String nodeName;
     private final NodeProcess process;
     private final HealthPolicy policy;
+    private final SimulatedRoutes routes;
     private final Map<String, NodeLoad> peerLoads = new TreeMap<>();
     private Decision decision = Decision.INITIAL;
     private long lastTickMillis;
@@ -45,6 +46,8 @@ public final class SimulatedHealthMonitor {
         ControllerClient client = process.getControlClient().getClient();
         client.setImpairedPeers(
                 () -> getVerdict().impairedPeers(), () -> getVerdict().findOutlierPeers());
+        routes = new SimulatedRoutes(cluster, nodeName, process);
+        client.setUnreachablePeers(routes::getUnreachablePeers);
         client.setShardThreadStalled(() -> decision.isLoopStalled(scheduler.getNowMillis() - lastTickMillis));
         scheduleSample();
     }
@@ -72,6 +75,10 @@ public final class SimulatedHealthMonitor {
         return decision.verdict();
     }
 
+    public SimulatedRoutes getRoutes() {
+        return routes;
+    }
+
     public int getOverloadSampleCount() {
         return overloadSampleCount;
     }
@@ -88,6 +95,7 @@ public final class SimulatedHealthMonitor {
         lastTickMillis = scheduler.getNowMillis();
         policy.watchNodes(host.drainLaggingNodes(), lastTickMillis);
         host.setHealthVerdict(getVerdict());
+        host.setUnreachableNodes(routes.getUnreachablePeers().nodeNames());
     }
 
     private void accountCpuTime() {
@@ -149,7 +157,8 @@ public final class SimulatedHealthMonitor {
         CompletableFuture<NodeLoad> answer = new CompletableFuture<>();
         sendMessage(peerName, peer -> {
             NodeLoad load = peer.getLoad();
-            peer.sendMessage(nodeName, _ -> answer.complete(load));
+            cluster.getNetwork()
+                    .sendResponse(peerName, nodeName, () -> process.runOnOtherThread(() -> answer.complete(load)));
         });
         scheduler.scheduleEvent(
                 HealthPolicy.PING_TIMEOUT_MILLIS, () -> process.runOnOtherThread(() -> answer.complete(NodeLoad.NONE)));

@@ -8,8 +8,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -18,10 +20,18 @@ import org.jspecify.annotations.Nullable;
 /** Delays, reorders, loses and duplicates messages, blocks one-way links, and lets scripted tests hold chosen messages. */
 public final class SimulatedNetwork {
     private static final int MAX_DELAY_MILLIS = 3_000;
+    /** A connection on which the peer answers nothing is replaced after this long. */
+    private static final long SILENT_CONNECTION_MILLIS = 9_000;
+
     private static final int RECENT_MESSAGE_COUNT = 12;
 
     private final Scheduler scheduler;
     private final List<Link> blockedLinks = new ArrayList<>();
+    private final Set<Link> blockedConnections = new HashSet<>();
+
+    /** The links that drop large packets, each with the time until which a lost one blocks its data connection. */
+    private final Map<Link, Long> lossEndMillisByLink = new HashMap<>();
+
     private final List<Runnable> heldDeliveries = new ArrayList<>();
     private final Map<Link, Long> stallEndMillisByLink = new HashMap<>();
     private final Map<Link, Long> delayMillisByLink = new HashMap<>();
@@ -54,6 +64,11 @@ public final class SimulatedNetwork {
 
     /** A replication message in transit. */
     public record Envelope(String sender, String receiver, ShardMessage message) {
+        /** Simulated documents are short, so every batch counts as larger than a packet. */
+        boolean isLarge() {
+            return message.payload() instanceof ToReplica.Replicate;
+        }
+
         String getKind() {
             return message.payload() instanceof ToReplica.Replicate replicate
                     ? replicate.delivery().name()
@@ -97,7 +112,42 @@ public final class SimulatedNetwork {
         return () -> blockedLinks.remove(link);
     }
 
+    /** Blocks the messages and requests of {@code sender}, as a stateful firewall does. Its responses pass. */
+    public void blockConnections(String sender, String receiver) {
+        blockedConnections.add(new Link(sender, receiver));
+    }
+
+    /** Drops the batches and padded pings of one direction, as a wrong MTU does. Replication waits behind a lost batch. */
+    public void dropLargePackets(String sender, String receiver) {
+        lossEndMillisByLink.put(new Link(sender, receiver), 0L);
+    }
+
+    boolean dropsLargePackets(String sender, String receiver) {
+        return !lossEndMillisByLink.isEmpty() && lossEndMillisByLink.containsKey(new Link(sender, receiver));
+    }
+
+    /** Returns whether the data connection of {@code sender} draws no answer to what is sent now. */
+    boolean isConnectionSilent(String sender, String receiver, boolean large) {
+        return isBlocked(sender, receiver)
+                || isDirectionBlocked(/* sender= */ receiver, /* receiver= */ sender)
+                || isBehindLostPacket(sender, receiver, large);
+    }
+
+    private boolean isBehindLostPacket(String sender, String receiver, boolean large) {
+        if (!dropsLargePackets(sender, receiver)) {
+            return false;
+        }
+        long nowMillis = scheduler.getNowMillis();
+        return nowMillis
+                < lossEndMillisByLink.merge(
+                        new Link(sender, receiver),
+                        nowMillis + SILENT_CONNECTION_MILLIS,
+                        (endMillis, newEndMillis) -> large && nowMillis >= endMillis ? newEndMillis : endMillis);
+    }
+
     public void unblockAllLinks() {
+        blockedConnections.clear();
+        lossEndMillisByLink.clear();
         blockedLinks.clear();
         stallEndMillisByLink.clear();
     }
@@ -145,6 +195,11 @@ public final class SimulatedNetwork {
     }
 
     boolean isBlocked(String sender, String receiver) {
+        return isDirectionBlocked(sender, receiver)
+                || (!blockedConnections.isEmpty() && blockedConnections.contains(new Link(sender, receiver)));
+    }
+
+    private boolean isDirectionBlocked(String sender, String receiver) {
         Link link = new Link(sender, receiver);
         return !blockedLinks.isEmpty()
                 && (blockedLinks.contains(link) || blockedLinks.contains(link.groupControllers()));
@@ -172,8 +227,8 @@ public final class SimulatedNetwork {
         return portsByName.values();
     }
 
-    /** Sends a message through its production codec. */
-    void sendShardMessage(Envelope envelope, Consumer<ShardMessage> receiver) {
+    /** Sends a message through its production codec, and through {@code relay} unless that is null. */
+    void sendShardMessage(Envelope envelope, @Nullable SimulatedNode relay, Consumer<ShardMessage> receiver) {
         shardMessageCount++;
         WireWriter writer = new WireWriter(32);
         envelope.message().writeTo(writer);
@@ -186,13 +241,32 @@ public final class SimulatedNetwork {
         } else if (slownessByKind.computeIfAbsent(
                 envelope.getKind(), _ -> scheduler.drawBoolean(conditions.slowKindProbability()))) {
             scheduler.scheduleEvent(
-                    scheduler.drawMillis(MAX_DELAY_MILLIS),
-                    () -> sendMessage(envelope.sender(), envelope.receiver(), delivery));
+                    scheduler.drawMillis(MAX_DELAY_MILLIS), () -> routeMessage(envelope, relay, delivery));
         } else {
-            sendMessage(envelope.sender(), envelope.receiver(), delivery);
+            routeMessage(envelope, relay, delivery);
         }
         if (conditions.replayProbability() > 0) {
             replayOnSessionChange(envelope, delivery);
+        }
+    }
+
+    private void routeMessage(Envelope envelope, @Nullable SimulatedNode relay, Runnable delivery) {
+        if (relay == null) {
+            sendOnDataConnection(envelope.sender(), envelope.receiver(), envelope.isLarge(), delivery);
+            return;
+        }
+        sendOnDataConnection(envelope.sender(), relay.getName(), envelope.isLarge(), () -> {
+            NodeProcess process = relay.findProcess();
+            if (process != null) {
+                process.runOnOtherThread(
+                        () -> sendOnDataConnection(relay.getName(), envelope.receiver(), envelope.isLarge(), delivery));
+            }
+        });
+    }
+
+    private void sendOnDataConnection(String sender, String receiver, boolean large, Runnable delivery) {
+        if (!isBehindLostPacket(sender, receiver, large)) {
+            sendMessage(sender, receiver, delivery);
         }
     }
 
@@ -228,10 +302,19 @@ public final class SimulatedNetwork {
 
     /** Returns false if the message is lost. */
     boolean sendAtMostOnce(String sender, String receiver, Runnable delivery) {
+        return transmitMessage(sender, receiver, isBlocked(sender, receiver), delivery);
+    }
+
+    /** Answers a request on the connection that {@code receiver} has opened. */
+    void sendResponse(String sender, String receiver, Runnable delivery) {
+        transmitMessage(sender, receiver, isDirectionBlocked(sender, receiver), delivery);
+    }
+
+    private boolean transmitMessage(String sender, String receiver, boolean blocked, Runnable delivery) {
         if (heldLink != null && heldLink.equals(new Link(sender, receiver))) {
             heldLink = null;
             heldDeliveries.add(delivery);
-        } else if (isBlocked(sender, receiver) || scheduler.drawBoolean(conditions.lossProbability())) {
+        } else if (blocked || scheduler.drawBoolean(conditions.lossProbability())) {
             return false;
         } else {
             long extraMillis = scheduler.drawBoolean(conditions.longDelayProbability())

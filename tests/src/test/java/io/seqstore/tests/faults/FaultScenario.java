@@ -335,6 +335,13 @@ final class FaultScenario implements AutoCloseable {
         }
     }
 
+    void dropLargePackets(String source, String... destinations) throws IOException {
+        logStep("drop the large packets of " + source + " -> " + List.of(destinations));
+        for (String destination : destinations) {
+            network.dropLargePackets(source, destination);
+        }
+    }
+
     void blockBothWays(String name, String... peers) throws IOException {
         logStep("block " + name + " <-> " + List.of(peers));
         for (String peer : peers) {

@@ -1,14 +1,17 @@
 package io.seqstore.tests.faults;
 
 import static io.seqstore.tests.Polling.waitUntil;
-import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.workload.WorkloadOptions;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A node that reaches the controllers, but whose links to its replication peers are slow or broken. */
@@ -50,7 +53,7 @@ class ImpairedLinkIT {
         }
     }
 
-    /** Release 0.4.0 took writes, because its replicas answered on the connection of their primary. */
+    /** No two nodes can both connect to each other, so replication needs a relay. */
     @Test
     void takesWritesWhileEachNodeCannotConnectToTheNext() throws Exception {
         try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
@@ -62,12 +65,61 @@ class ImpairedLinkIT {
             for (int index = 0; index < nodes.length; index++) {
                 scenario.blockConnections(nodes[index], nodes[(index + 1) % nodes.length]);
             }
-            expectFailure(
-                    "links-4",
-                    () -> waitUntil(
-                            "a write is acknowledged",
-                            Duration.ofSeconds(10),
-                            () -> client.put("/ring/_doc/2?timeout=1s", "{}").isSuccessful()));
+            waitUntil(
+                    "a write is acknowledged",
+                    Duration.ofSeconds(10),
+                    () -> client.put("/ring/_doc/2?timeout=1s", "{}").isSuccessful());
+            for (String node : nodes) {
+                scenario.cluster.getClient(node).post("/ring/_doc", "{}").requireSuccess();
+            }
+            scenario.recoverCluster();
+            scenario.checkPromises();
+        }
+    }
+
+    @Test
+    void healthOrReadinessShowsANodeWithoutLargePackets() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            scenario.stopWorkload();
+            JsonClient controller = scenario.cluster.getClient("controller-1");
+            controller
+                    .put("/single", Map.of("settings", Map.of("number_of_shards", 1, "number_of_replicas", 0)))
+                    .requireSuccess();
+            scenario.cluster.waitForGreen();
+            String primaryNode = scenario.cluster.findPrimaryNode("single", 0);
+            String[] peers = scenario.getDataNodesExcept(primaryNode);
+            JsonClient client = scenario.cluster.getClient(peers[0]);
+            byte[] randomBytes = new byte[50_000];
+            new Random(1).nextBytes(randomBytes);
+            Map<String, String> document = Map.of("message", HexFormat.of().formatHex(randomBytes));
+            BooleanSupplier tryWrite =
+                    () -> client.post("/single/_doc?timeout=1s", document).isSuccessful();
+            Supplier<String> getHealth = () ->
+                    controller.get("/_cluster/health/single").path("status").asText();
+
+            for (String peer : peers) {
+                scenario.dropLargePackets(peer, primaryNode);
+            }
+            waitUntil(
+                    "the shard is red",
+                    () -> !tryWrite.getAsBoolean() && getHealth.get().equals("red"));
+            assertThat(controller
+                            .post("/_cluster/allocation/explain", Map.of("index", "single", "shard", 0))
+                            .text())
+                    .contains("neither directly nor through a relay");
+            assertThat(client.get("/_health/ready").text()).doesNotContain("cannot reach");
+            scenario.recoverCluster();
+            waitUntil("a write is acknowledged", tryWrite);
+
+            scenario.dropLargePackets(peers[0], primaryNode, peers[1]);
+            waitUntil(
+                    "the node is not ready",
+                    () -> !tryWrite.getAsBoolean()
+                            && client.get("/_health/ready").status() == 503);
+            assertThat(getHealth.get()).isEqualTo("green");
+            scenario.cluster.getClient(peers[1]).post("/single/_doc", document).requireSuccess();
+            scenario.recoverCluster();
+            waitUntil("the node is ready", () -> client.get("/_health/ready").isSuccessful());
         }
     }
 

@@ -26,10 +26,13 @@ import java.util.concurrent.TimeUnit;
 public final class ProxyNetwork implements Closeable {
     public static final String HOST_SUFFIX = ".test";
 
+    private static final int MAX_SMALL_PACKET_BYTES = 8_000;
+
     private record Direction(String source, String destination) {}
 
     private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
     private final Set<Direction> blockedConnections = ConcurrentHashMap.newKeySet();
+    private final Set<Direction> smallPacketDirections = ConcurrentHashMap.newKeySet();
     private final Set<String> refusedNames = ConcurrentHashMap.newKeySet();
     private final Map<Direction, Long> delayMillisByDirection = new ConcurrentHashMap<>();
     private final Map<Socket, Direction> directionsBySocket = new ConcurrentHashMap<>();
@@ -64,6 +67,11 @@ public final class ProxyNetwork implements Closeable {
         blockedConnections.add(new Direction(source, destination));
     }
 
+    /** Holds a large read of one direction and all that follows it on its connection, as TCP does with a wrong MTU. */
+    public void dropLargePackets(String source, String destination) {
+        smallPacketDirections.add(new Direction(source, destination));
+    }
+
     /** Holds the bytes of one direction for {@code delayMillis} after the first arrives, then forwards them together. */
     public void delayOneWay(String source, String destination, long delayMillis) {
         delayMillisByDirection.put(new Direction(source, destination), delayMillis);
@@ -80,6 +88,7 @@ public final class ProxyNetwork implements Closeable {
         delayMillisByDirection.clear();
         blockedDirections.clear();
         blockedConnections.clear();
+        smallPacketDirections.clear();
     }
 
     /** Closes both ends of each connection of the node, and discards the bytes that a blocked direction holds. */
@@ -133,6 +142,9 @@ public final class ProxyNetwork implements Closeable {
             output.setTcpNoDelay(true);
             for (int length; (length = input.getInputStream().read(buffer)) >= 0; ) {
                 waitUntilUnblocked(connection, direction);
+                while (length > MAX_SMALL_PACKET_BYTES && smallPacketDirections.contains(direction)) {
+                    Thread.sleep(10);
+                }
                 long delayMillis = delayMillisByDirection.getOrDefault(direction, 0L);
                 TimeUnit.MILLISECONDS.sleep(delayMillis);
                 output.getOutputStream().write(buffer, 0, length);

@@ -102,6 +102,7 @@ public final class HealthMonitor implements AutoCloseable {
                 }
             }
             host.setHealthVerdict(decision.verdict());
+            host.setUnreachableNodes(peers.getRoutes().getUnreachablePeers().nodeNames());
         });
     }
 
@@ -110,6 +111,7 @@ public final class HealthMonitor implements AutoCloseable {
         controller.setImpairedPeers(
                 () -> decision.verdict().impairedPeers(),
                 () -> decision.verdict().findOutlierPeers());
+        controller.setUnreachablePeers(peers.getRoutes()::getUnreachablePeers);
         controller.setShardThreadStalled(() -> probes.stream()
                 .anyMatch(probe ->
                         decision.isLoopStalled(ShardLoop.getMonotonicMillis() - probe.loop.getLastPassMillis())));

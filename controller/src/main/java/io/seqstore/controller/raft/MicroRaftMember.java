@@ -101,7 +101,7 @@ public final class MicroRaftMember implements Raft {
         this.stateMachine = stateMachine;
         tickTimer = new TickTimer(loop, ports.monotonicMillis(), this::runTick, this::countTicksUntilDue);
         nodeName = settings.localAddress().name();
-        statusClient = new MemberStatusClient(settings.localAddress(), ports.messenger());
+        statusClient = new MemberStatusClient(settings.localAddress(), ports.messenger(), ports.monotonicMillis());
         addresses = new VoterAddresses(settings.initialVoters(), loop, statusClient::requestStatus);
         voters = resolveVoters(settings.initialVoters());
     }
@@ -250,7 +250,7 @@ public final class MicroRaftMember implements Raft {
             return completedFuture(statuses); // A connection that is opened now may name no cluster.
         }
         return statusClient
-                .requestStatuses(voters, loop, (voter, status) -> statuses.put(voter.name(), status))
+                .collectStatuses(voters, loop, (voter, status) -> statuses.put(voter.name(), status))
                 .thenApply(_ -> statuses);
     }
 

@@ -170,6 +170,11 @@ public final class NodeProcess {
         return syncCount;
     }
 
+    /** Calls {@code callback} unless the controllers fail to confirm the metadata. */
+    public void fetchLatestMetadata(Consumer<ClusterMetadata> callback) {
+        getControlClient().fetchLatestMetadata(callback);
+    }
+
     public long getMetadataVersion() {
         return metadata.getVersion();
     }

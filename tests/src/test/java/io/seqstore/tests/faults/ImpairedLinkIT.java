@@ -94,8 +94,11 @@ class ImpairedLinkIT {
             Map<String, String> document = Map.of("message", HexFormat.of().formatHex(randomBytes));
             BooleanSupplier tryWrite =
                     () -> client.post("/single/_doc?timeout=1s", document).isSuccessful();
-            Supplier<String> getHealth = () ->
-                    controller.get("/_cluster/health/single").path("status").asText();
+            Supplier<String> getHealth = () -> controller
+                    .get("/_cluster/health/single")
+                    .requireSuccess()
+                    .path("status")
+                    .asText();
 
             for (String peer : peers) {
                 scenario.dropLargePackets(peer, primaryNode);

@@ -13,6 +13,7 @@ import io.seqstore.node.catalog.lifecycle.LifecycleService;
 import io.seqstore.node.catalog.lifecycle.RolloverService;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.node.ingest.GeoIpDatabases;
+import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.node.snapshot.SnapshotService;
 import io.seqstore.rest.allocation.AllocationEndpoints;
 import io.seqstore.rest.cat.CatEndpoints;
@@ -42,6 +43,7 @@ import io.seqstore.rest.indices.IndexEndpoints;
 import io.seqstore.rest.indices.ReplicationEndpoints;
 import io.seqstore.rest.indices.TemplateEndpoints;
 import io.seqstore.rest.monitoring.MonitoringHandlers;
+import io.seqstore.rest.monitoring.StallDetector;
 import io.seqstore.rest.search.SearchEndpoints;
 import io.seqstore.rest.security.CertificateMonitor;
 import io.seqstore.rest.security.NodeSecurity;
@@ -85,6 +87,7 @@ public final class Server implements AutoCloseable {
     private final HttpServer httpServer;
     private final ExecutorService pipelineWorkers;
     private final CertificateMonitor certificates;
+    private final StallDetector stallDetector = new StallDetector(ShardLoop::getMonotonicMillis);
     private final CompletableFuture<Boolean> membership = new CompletableFuture<>();
 
     /** Validates {@code settings} and returns once the node listens for HTTP. It joins its cluster in the background. */
@@ -129,6 +132,8 @@ public final class Server implements AutoCloseable {
         InetSocketAddress address =
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
         httpServer = new HttpServer(address, processorCount, security.createHttpTls(), services);
+        httpServer.getEventLoops().forEach(stallDetector::addExecutor);
+        stallDetector.addExecutor(Thread::startVirtualThread);
         lifecycle = new LifecycleService(
                 settings,
                 catalog,
@@ -192,7 +197,13 @@ public final class Server implements AutoCloseable {
         });
         new CatEndpoints(node, catalog, health, nodeStatistics).register(router);
         MonitoringHandlers.register(
-                router, node, metadataAccess, services.statistics(), certificates, bulkWarmup::isPending);
+                router,
+                node,
+                metadataAccess,
+                services.statistics(),
+                certificates,
+                stallDetector,
+                bulkWarmup::isPending);
     }
 
     /** See {@link Router#listRoutes}. */

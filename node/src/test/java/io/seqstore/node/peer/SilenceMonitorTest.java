@@ -71,6 +71,10 @@ class SilenceMonitorTest {
             deliveries.add(text + " from " + message.getSender());
             message.respondWhenComplete(responsePermit.thenApply(_ -> new WireWriter().writeString(text)));
         });
+        transports.get("primary").registerHandler(MessageTypes.RELAYED_REPLICATION, message -> {
+            String origin = message.getPayload().readString();
+            deliveries.add(message.getPayload().readString() + " of " + origin + " from " + message.getSender());
+        });
         coordinator = peersByNode.get("coordinator");
     }
 
@@ -99,7 +103,8 @@ class SilenceMonitorTest {
                         .readString())
                 .isEqualTo("search");
         assertThat(deliveries.take()).isEqualTo("search from second");
-        coordinator.sendMessage("primary", Lane.DATA, MessageTypes.WRITE, encodeText("replication"));
+        coordinator.sendReplicationFrame("primary", Lane.DATA, encodeText("replication"));
+        assertThat(deliveries.take()).isEqualTo("replication of coordinator from second");
         coordinator.sendMessage("primary", Lane.SEARCH, MessageTypes.WRITE, encodeText("release"));
         assertThat(deliveries.take()).isEqualTo("release from second");
 
@@ -107,6 +112,14 @@ class SilenceMonitorTest {
         waitUntil(() -> !coordinator.isSilent("primary"));
         sendWrite("direct").join();
         assertThat(deliveries).containsExactly("direct from coordinator");
+    }
+
+    @Test
+    void unansweredOneWayMessageFindsARelay() {
+        cutOffNodes.add("coordinator");
+        coordinator.sendReplicationFrame("primary", Lane.DATA, encodeText("lost"));
+
+        waitUntil(() -> coordinator.getRoutes().findRelay("primary") != null);
     }
 
     @Test

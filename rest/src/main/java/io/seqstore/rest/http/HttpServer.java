@@ -20,6 +20,7 @@ import io.seqstore.common.PriorityThreads;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,10 @@ public final class HttpServer implements AutoCloseable {
 
     public InetSocketAddress getAddress() {
         return (InetSocketAddress) listener.localAddress();
+    }
+
+    public Iterable<? extends Executor> getEventLoops() {
+        return eventLoops;
     }
 
     /** Stops accepting, lets each request in progress finish with {@code Connection: close}, and closes the rest. */

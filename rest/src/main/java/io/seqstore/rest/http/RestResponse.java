@@ -17,6 +17,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,7 +81,10 @@ public record RestResponse(
 
     static RestResponse ofError(Throwable failure, Protocol protocol, RestRequest request) {
         StoreException error = StoreException.from(failure);
-        if (error.getStatus() == 500) {
+        if (error.getStatus() == 500 && error.getCause() instanceof RejectedExecutionException) {
+            // A request that outlasts the draining of the connections finds the threads stopped.
+            error = new StoreException(503, "node_closed_exception", "the node is shutting down", error.getCause());
+        } else if (error.getStatus() == 500) {
             LOGGER.warn("HTTP request failed", error);
         }
         RestResponse response = protocol.errorRenderer().apply(request, error);

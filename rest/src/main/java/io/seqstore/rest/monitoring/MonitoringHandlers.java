@@ -41,6 +41,7 @@ public final class MonitoringHandlers {
             MetadataAccess metadataAccess,
             HttpStatistics statistics,
             CertificateMonitor certificates,
+            StallDetector stallDetector,
             BooleanSupplier isWarmingUp) {
         CounterWithCallback.builder()
                 .name("seqstore_http_rejections_total")
@@ -56,9 +57,15 @@ public final class MonitoringHandlers {
                 .handleBlocking(request -> LargeResponses.ofJson(request, 200, sampler.getOverview()));
         // The probes run on the event loop, because virtual threads queue behind searches under overload.
         router.addRoute(Privilege.ANONYMOUS, "GET", "/_health/live")
-                .handleAsync(_ -> CompletableFuture.completedFuture(RestResponse.ofText(200, "live\n")));
+                .handleAsync(_ -> CompletableFuture.completedFuture(
+                        stallDetector.detectStall()
+                                ? RestResponse.ofText(503, "not live: an HTTP thread is stalled\n")
+                                : RestResponse.ofText(200, "live\n")));
         router.addRoute(Privilege.ANONYMOUS, "GET", "/_health/ready")
-                .handleAsync(request -> checkReadiness(request, node, metadataAccess, certificates, isWarmingUp));
+                .handleAsync(request -> stallDetector.detectStall()
+                        ? CompletableFuture.completedFuture(
+                                RestResponse.ofText(503, "not ready: an HTTP thread is stalled\n"))
+                        : checkReadiness(request, node, metadataAccess, certificates, isWarmingUp));
         addResource(router, "/_ui", "status.html", "text/html");
         addResource(router, "/_ui/logs", "logs.html", "text/html");
         addResource(router, "/_ui/page.css", "page.css", "text/css");

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -162,6 +163,15 @@ class HttpServerTest {
         delayedResponse.complete(RestResponse.ofText(200, "first"));
         assertThat(readResponse(socket)).endsWith("first");
         assertThat(readResponse(socket)).endsWith("second|null");
+    }
+
+    @Test
+    void requestWhoseExecutorHasStoppedIsNoInternalError() throws IOException {
+        startServer(Map.of());
+        delayedResponse.completeExceptionally(new RejectedExecutionException("event executor terminated"));
+
+        assertThat(sendRequest(openSocket(), "POST /_delayed", "{}", JSON_HEADER))
+                .contains(" 503 ", "node_closed_exception");
     }
 
     @Test

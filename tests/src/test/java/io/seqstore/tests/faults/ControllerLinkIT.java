@@ -3,6 +3,7 @@ package io.seqstore.tests.faults;
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.tests.http.JsonClient;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -36,6 +37,24 @@ class ControllerLinkIT {
                             .asBoolean())
                     .isFalse();
             waitUntil("a follower can be stopped", () -> followers.stream().anyMatch(isSafeToStop));
+        }
+    }
+
+    @Test
+    void twoControllersWithASlowLinkKeepTheirQuorum() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            scenario.stopWorkload();
+            scenario.delayOneWay("node-1", 350, "node-2");
+            scenario.delayOneWay("node-2", 350, "node-1");
+            scenario.killNodes("node-3");
+
+            for (String name : List.of("node-1", "node-2")) {
+                JsonClient client = scenario.cluster.getClient(name);
+                waitUntil(
+                        name + " confirms the metadata",
+                        () -> client.get("/_cluster/health").isSuccessful());
+                waitUntil(name + " is ready", () -> client.get("/_health/ready").isSuccessful());
+            }
         }
     }
 }

@@ -72,6 +72,20 @@ class ImpairedLinkIT {
             for (String node : nodes) {
                 scenario.cluster.getClient(node).post("/ring/_doc", "{}").requireSuccess();
             }
+        }
+    }
+
+    @Test
+    void keepsItsPromisesWhileReplicationIsRelayed() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            String[] nodes = scenario.getDataNodesExcept();
+            for (int index = 0; index < nodes.length; index++) {
+                scenario.blockConnections(nodes[index], nodes[(index + 1) % nodes.length]);
+            }
+            scenario.waitForWrites();
+            scenario.killNodes(nodes[0]);
+            scenario.launchNodes(nodes[0]);
+            scenario.waitForWrites();
             scenario.recoverCluster();
             scenario.checkPromises();
         }
@@ -111,7 +125,8 @@ class ImpairedLinkIT {
                             .text())
                     .contains("neither directly nor through a relay");
             assertThat(client.get("/_health/ready").text()).doesNotContain("cannot reach");
-            scenario.recoverCluster();
+            scenario.healNetwork();
+            scenario.cluster.waitForGreen();
             waitUntil("a write is acknowledged", tryWrite);
 
             scenario.dropLargePackets(peers[0], primaryNode, peers[1]);
@@ -121,7 +136,8 @@ class ImpairedLinkIT {
                             && client.get("/_health/ready").status() == 503);
             assertThat(getHealth.get()).isEqualTo("green");
             scenario.cluster.getClient(peers[1]).post("/single/_doc", document).requireSuccess();
-            scenario.recoverCluster();
+            scenario.healNetwork();
+            scenario.cluster.waitForGreen();
             waitUntil("the node is ready", () -> client.get("/_health/ready").isSuccessful());
         }
     }

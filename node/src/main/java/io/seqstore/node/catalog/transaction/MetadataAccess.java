@@ -45,6 +45,7 @@ public final class MetadataAccess {
     private final Peers peerMessenger;
     private final UUID processId = UUID.randomUUID();
     private volatile boolean hadQuorum;
+    private volatile boolean wasMajorityLate;
 
     // Concurrent transactions share these requests to all peers. Guarded by this.
     private long announcedVersion = -1;
@@ -107,21 +108,29 @@ public final class MetadataAccess {
                         _ -> hadQuorum ? pingControllers(stepTimeout) : CompletableFuture.completedFuture(false));
     }
 
-    /** Completes with true as soon as a majority has answered. */
+    /** Completes with true as soon as a majority has answered. After {@code timeout}, a late majority of the previous pings counts. */
     private CompletableFuture<Boolean> pingControllers(Duration timeout) {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        CompletableFuture<Boolean> majority = new CompletableFuture<>();
         AtomicInteger answerCount = new AtomicInteger();
+        AtomicInteger failureCount = new AtomicInteger();
         for (NodeAddress address : configuredControllers) {
             var _ = peerMessenger
                     .getTransport()
-                    .request(address, Lane.CONTROL, MessageTypes.PING, new WireWriter(0), timeout)
-                    .thenRun(() -> {
-                        if (2 * answerCount.incrementAndGet() > configuredControllers.size()) {
-                            result.complete(true);
+                    .request(address, Lane.CONTROL, MessageTypes.PING, new WireWriter(0), QUORUM_CHECK_TIMEOUT)
+                    .whenComplete((_, failure) -> {
+                        if (failure == null && 2 * answerCount.incrementAndGet() > configuredControllers.size()) {
+                            majority.complete(true);
+                        } else if (failure != null
+                                && 2 * failureCount.incrementAndGet() >= configuredControllers.size()) {
+                            majority.complete(false);
                         }
                     });
         }
-        return result.completeOnTimeout(configuredControllers.isEmpty(), timeout.toMillis(), TimeUnit.MILLISECONDS);
+        CompletableFuture<Boolean> result = new CompletableFuture<Boolean>()
+                .completeOnTimeout(
+                        configuredControllers.isEmpty() || wasMajorityLate, timeout.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = majority.thenAccept(hasAnswered -> wasMajorityLate = !result.complete(hasAnswered) && hasAnswered);
+        return result;
     }
 
     /** Returns the other registered nodes that do not answer this one. It needs no quorum. Blocks. */

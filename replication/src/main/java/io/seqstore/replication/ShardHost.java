@@ -193,7 +193,7 @@ public final class ShardHost {
         context.setHealthVerdict(verdict);
     }
 
-    /** Sets the nodes that this one reaches neither directly nor through a relay. No copy catches up across such a link. */
+    /** Sets the nodes with which this one lacks a route in either direction. No copy catches up across such a link. */
     public void setUnreachableNodes(Set<String> nodeNames) {
         context.setUnreachableNodes(nodeNames);
     }

@@ -10,7 +10,12 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.allocation.PlacementRule;
+import io.seqstore.controller.protocol.NodeUsage;
+import io.seqstore.controller.server.RebalanceScheduler;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class FeatureLevelPlannerTest {
@@ -80,6 +85,25 @@ class FeatureLevelPlannerTest {
         assertThat(readFailure(createRegistration("b", FIRST))).contains("release 1.0.0");
         assertThat(readFailure(new Command.FinalizeFeatureLevel(Release.CURRENT.maxFeatureLevel())))
                 .contains("[b] on release 1.0.0");
+    }
+
+    @Test
+    void nodeIsMarkedAsCutOffOnlyFromLevelFour() {
+        applyCommand(createRegistration("a", new Release("0.4.0", 2, 3)));
+        applyCommand(createRegistration("a", Release.CURRENT));
+        applyCommand(createRegistration("b", Release.CURRENT));
+        var scheduler = new RebalanceScheduler(85, 90, Duration.ofMillis(-1));
+        var usage = new NodeUsage(0, false, Map.of(), Set.of("b"), false, Set.of(), false, Set.of("b"));
+        scheduler.recordUsage("a", NodeUsage.readFrom(usage.encode().toReader()));
+        assertThat(scheduler.planRound(state.getMetadata(), 0)).isEmpty();
+
+        applyCommand(new Command.FinalizeFeatureLevel(Release.FEATURE_LEVEL_0_5_0));
+        scheduler.planRound(state.getMetadata(), 0).forEach(this::applyCommand);
+
+        assertThat(state.getMetadata().getNodes())
+                .filteredOn(NodeMetadata::cutOffFromPeers)
+                .map(NodeMetadata::name)
+                .containsExactly("b");
     }
 
     private int getClusterLevel() {

@@ -88,7 +88,7 @@ public final class HostContext {
         healthVerdict = verdict;
     }
 
-    /** Returns whether this node has no route to {@code nodeName}. */
+    /** Returns whether this node has no route to {@code nodeName}, or that node none to this one. */
     public boolean isUnreachable(String nodeName) {
         return !unreachableNodes.isEmpty() && unreachableNodes.contains(nodeName);
     }

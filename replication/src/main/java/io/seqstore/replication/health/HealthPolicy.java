@@ -63,6 +63,8 @@ public final class HealthPolicy {
      * @param pingTargets each ping must be followed by {@link #recordPing}
      * @param keepAliveTargets the receivers of {@link #createKeepAlive}
      * @param silentReplicaNodes the nodes that the local primaries must test
+     * @param unreachablePeers the nodes to which this one has no route
+     * @param unroutedPeers those, and the nodes that report the same of this one, as they can if only large packets are lost
      */
     public record Decision(
             HealthVerdict verdict,
@@ -73,9 +75,21 @@ public final class HealthPolicy {
             boolean pausedAlone,
             List<String> pingTargets,
             List<String> keepAliveTargets,
-            List<String> silentReplicaNodes) {
+            List<String> silentReplicaNodes,
+            Set<String> unreachablePeers,
+            Set<String> unroutedPeers) {
         public static final Decision INITIAL = new Decision(
-                HealthVerdict.NORMAL, NodeLoad.NONE, false, 0, false, false, List.of(), List.of(), List.of());
+                HealthVerdict.NORMAL,
+                NodeLoad.NONE,
+                false,
+                0,
+                false,
+                false,
+                List.of(),
+                List.of(),
+                List.of(),
+                Set.of(),
+                Set.of());
 
         /** Returns whether a shard thread is blocked or in an endless loop, and not merely starved. */
         public boolean isLoopStalled(long millisSincePass) {
@@ -83,7 +97,9 @@ public final class HealthPolicy {
         }
 
         public KeepAlive createKeepAlive() {
-            return new KeepAlive(verdict.roundTripsMillis());
+            Map<String, Long> roundTripsMillis = new HashMap<>(verdict.roundTripsMillis());
+            unreachablePeers.forEach(nodeName -> roundTripsMillis.put(nodeName, KeepAlive.UNREACHABLE_MILLIS));
+            return new KeepAlive(roundTripsMillis);
         }
     }
 
@@ -114,6 +130,7 @@ public final class HealthPolicy {
     private @Nullable NodeSample previousSample;
     private double pausedShare;
     private Set<String> impairedPeers = new HashSet<>();
+    private Set<String> unreachablePeers = Set.of();
     private long lastKeepAliveMillis = Long.MIN_VALUE / 2;
     private long logStallMillis;
 
@@ -163,6 +180,11 @@ public final class HealthPolicy {
         }
     }
 
+    /** Sets the nodes that the {@link RouteTable} has as unreachable. */
+    public void setUnreachablePeers(Set<String> nodeNames) {
+        unreachablePeers = nodeNames;
+    }
+
     public Decision evaluateSample(NodeSample sample) {
         long nowMillis = sample.nowMillis();
         long stepMillis =
@@ -205,7 +227,19 @@ public final class HealthPolicy {
                 keepAlivesDue
                         ? keepAlives.listTargetNodes(verdict.roundTripsMillis().keySet())
                         : List.of(),
-                keepAlivesDue ? keepAlives.listSilentReplicaNodes(nowMillis) : List.of());
+                keepAlivesDue ? keepAlives.listSilentReplicaNodes(nowMillis) : List.of(),
+                unreachablePeers,
+                findUnroutedPeers());
+    }
+
+    private Set<String> findUnroutedPeers() {
+        Set<String> nodeNames = new HashSet<>(unreachablePeers);
+        reportsByNode.forEach((nodeName, report) -> {
+            if (report.roundTripsMillis.getOrDefault(localNode, 0L) == KeepAlive.UNREACHABLE_MILLIS) {
+                nodeNames.add(nodeName);
+            }
+        });
+        return nodeNames;
     }
 
     /** Returns whether to report a pause. A late sample shows how long this process could not have answered a ping. */

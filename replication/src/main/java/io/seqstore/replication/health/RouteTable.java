@@ -22,8 +22,7 @@ public final class RouteTable {
     }
 
     public UnreachablePeers getUnreachablePeers() {
-        Map<String, Boolean> answers =
-                witnessAnswersByUnreachableNode.isEmpty() ? Map.of() : Map.copyOf(witnessAnswersByUnreachableNode);
+        Map<String, Boolean> answers = Map.copyOf(witnessAnswersByUnreachableNode);
         return answers.isEmpty()
                 ? UnreachablePeers.NONE
                 : new UnreachablePeers(answers.keySet(), !answers.containsValue(true));

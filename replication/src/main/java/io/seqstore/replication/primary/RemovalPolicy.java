@@ -39,9 +39,7 @@ final class RemovalPolicy {
         } else if (health.isStalled(Timeouts.WRITE_MILLIS)) {
             // Writes time out with this copy, and only its removal lets health and allocation see that.
             return new Cause("no progress for stallMillis=" + health.getStallMillis(), true);
-        } else if (health.isOverdue()
-                && (hasImpairedLink(copy, peer) || copy.getHost().isUnreachable(node.name()))
-                && health.getSilenceMillis(copy.getNowMillis()) >= Timeouts.STALL_MILLIS) {
+        } else if (health.isOverdue() && hasBrokenLink(copy, peer, node, health)) {
             return new Cause("its link is broken", true);
         } else if (!node.isReachable()) {
             // The controller's verdict alone can come from load, or from a partition that does not affect this shard.
@@ -63,6 +61,13 @@ final class RemovalPolicy {
             return new Cause("its link is impaired", false);
         }
         return null;
+    }
+
+    /** A node that can open no connection answers pings and sends no keep-alive, so only the controllers know of its links. */
+    private static boolean hasBrokenLink(CopyContext copy, Peer peer, NodeMetadata node, PeerHealth health) {
+        return copy.getHost().isUnreachable(node.name())
+                || ((hasImpairedLink(copy, peer) || node.linksImpaired())
+                        && health.getSilenceMillis(copy.getNowMillis()) >= Timeouts.STALL_MILLIS);
     }
 
     /** Lag that all replicas share is no fault of one, and its removal would make no write faster. A sole replica has no such excuse. */

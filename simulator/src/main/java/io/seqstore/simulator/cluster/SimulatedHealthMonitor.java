@@ -95,7 +95,7 @@ public final class SimulatedHealthMonitor {
         lastTickMillis = scheduler.getNowMillis();
         policy.watchNodes(host.drainLaggingNodes(), lastTickMillis);
         host.setHealthVerdict(getVerdict());
-        host.setUnreachableNodes(routes.getUnreachablePeers().nodeNames());
+        host.setUnreachableNodes(decision.unroutedPeers());
     }
 
     private void accountCpuTime() {
@@ -117,6 +117,7 @@ public final class SimulatedHealthMonitor {
     private void evaluateSample() {
         accountCpuTime();
         ClusterMetadata metadata = process.getControlClient().getClient().getMetadata();
+        policy.setUnreachablePeers(routes.getUnreachablePeers().nodeNames());
         decision = policy.evaluateSample(new NodeSample(
                 scheduler.getNowMillis(),
                 List.of(new NodeSample.Loop((long) runMillis, (long) runQueueMillis, lastTickMillis)),

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.NodeReadiness;
-import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.simulator.cluster.ClusterSpec;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import io.seqstore.simulator.cluster.SimulatedRoutes;
@@ -43,10 +42,6 @@ class LinkMatrixScenarioTest {
                     ClusterSpec.DEFAULT.limits());
         }
 
-        long getTimeoutMillis() {
-            return 10_000;
-        }
-
         /** The nodes have equal roles, so one rotation of each mask suffices. */
         static Stream<Arguments> streamFaults() {
             return Stream.of(Fault.values())
@@ -61,7 +56,7 @@ class LinkMatrixScenarioTest {
         void shardTakesBulksThroughEveryReadyNodeOrIsRed(Fault fault, int directionMask) {
             injectFault(fault, directionMask);
             for (int round = 0; round < 2; round++) {
-                scheduler.runFor(getTimeoutMillis());
+                scheduler.runFor(10_000);
                 for (ShardMetadata shard : controller.getMetadata().getShards()) {
                     if (getHealth(shard) != ClusterHealth.Status.RED) {
                         assertBulksSucceed(shard);
@@ -201,12 +196,6 @@ class LinkMatrixScenarioTest {
         @Override
         ClusterSpec getSpec() {
             return createMatrixSpec(2, 3);
-        }
-
-        /** If only the replica's end of a link loses large packets, its primary removes it after 10 s without progress. */
-        @Override
-        long getTimeoutMillis() {
-            return Timeouts.WRITE_MILLIS + 1_000;
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.seqstore.tests.faults;
 
 import static io.seqstore.tests.Polling.waitUntil;
+import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.harness.TestCluster;
@@ -139,6 +140,34 @@ class ImpairedLinkIT {
             scenario.healNetwork();
             scenario.cluster.waitForGreen();
             waitUntil("the node is ready", () -> client.get("/_health/ready").isSuccessful());
+        }
+    }
+
+    /** A restarted copy reports its files only while its shard has no primary. */
+    @Test
+    void restartedCopySucceedsAPrimaryThatIsCutOff() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            scenario.stopWorkload();
+            JsonClient controller = scenario.cluster.getClient("controller-1");
+            controller
+                    .put("/single", Map.of("settings", Map.of("number_of_shards", 1)))
+                    .requireSuccess();
+            scenario.cluster.waitForGreen();
+            String primaryNode = scenario.cluster.findPrimaryNode("single", 0);
+            String[] peers = scenario.getDataNodesExcept(primaryNode);
+            scenario.killNodes(peers);
+            scenario.blockBothWays(primaryNode, peers);
+            scenario.launchNodes(peers);
+            controller.get("/_cluster/health?wait_for_nodes=6&timeout=60s").requireSuccess();
+
+            expectFailure(
+                    "links-6",
+                    () -> waitUntil(
+                            "a write is acknowledged",
+                            Duration.ofSeconds(10),
+                            () -> controller
+                                    .post("/single/_doc?timeout=1s", "{}")
+                                    .isSuccessful()));
         }
     }
 

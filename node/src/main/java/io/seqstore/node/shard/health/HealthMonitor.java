@@ -102,7 +102,7 @@ public final class HealthMonitor implements AutoCloseable {
                 }
             }
             host.setHealthVerdict(decision.verdict());
-            host.setUnreachableNodes(peers.getRoutes().getUnreachablePeers().nodeNames());
+            host.setUnreachableNodes(decision.unroutedPeers());
         });
     }
 
@@ -136,6 +136,7 @@ public final class HealthMonitor implements AutoCloseable {
         NodeSample sample = takeSample();
         HealthVerdict previousVerdict = decision.verdict();
         synchronized (policy) {
+            policy.setUnreachablePeers(peers.getRoutes().getUnreachablePeers().nodeNames());
             decision = policy.evaluateSample(sample);
         }
         pressure.setLocalLoad(decision.load(), sample.waitingThreadsPerProcessor());

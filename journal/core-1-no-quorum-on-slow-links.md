@@ -12,7 +12,7 @@ Raft was not at fault: in the simulator it elected a leader at a round trip of 2
 ## Fix
 
 A caller that acts on each status as it arrives waits for 3 s, which a silent member does not prolong. One that waits for all, such as `safe_to_stop`, waits for twice the member's last round trip, and at least 500 ms.
-The pings of the readiness probe continue after it has answered, and a late majority counts for the next probe.
+The pings of the readiness probe continue after it has answered, and a late majority counts for the probes of the next minute, as long as confirmations succeed.
 
 ## Cost
 
@@ -20,4 +20,5 @@ The first probe after the link slows gets 503. After a late majority, a silent l
 
 ## Tests
 
-`SlowControllerLinkScenarioTest`, and `ControllerLinkIT#twoControllersWithASlowLinkKeepTheirQuorum`.
+`SlowControllerLinkScenarioTest`, and `ControllerLinkIT#twoControllersWithASlowLinkKeepTheirQuorum`. Its first version waited for one successful probe, and passed without the fix,
+because the proxy delivers in bursts.

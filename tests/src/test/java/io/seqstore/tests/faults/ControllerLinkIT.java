@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.tests.http.JsonClient;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -53,7 +54,11 @@ class ControllerLinkIT {
                 waitUntil(
                         name + " confirms the metadata",
                         () -> client.get("/_cluster/health").isSuccessful());
-                waitUntil(name + " is ready", () -> client.get("/_health/ready").isSuccessful());
+                // The proxy delivers in bursts, so single requests are fast.
+                waitUntil(
+                        name + " stays ready",
+                        () -> IntStream.range(0, 15)
+                                .allMatch(_ -> client.get("/_health/ready").isSuccessful()));
             }
         }
     }

@@ -37,6 +37,9 @@ public final class MetadataAccess {
     /** Longer than the election that follows the silent failure of a controller leader. */
     private static final Duration QUORUM_CHECK_TIMEOUT = Duration.ofSeconds(3);
 
+    /** Several intervals of a readiness probe, since some pings of a slow link are fast. */
+    private static final Duration SLOW_LINK_DURATION = Duration.ofMinutes(1);
+
     private static final Duration CONFIRMATION_RETRY_INTERVAL = Duration.ofMillis(200);
     private static final int SAMPLED_PEER_COUNT = 8;
 
@@ -45,7 +48,7 @@ public final class MetadataAccess {
     private final Peers peerMessenger;
     private final UUID processId = UUID.randomUUID();
     private volatile boolean hadQuorum;
-    private volatile boolean wasMajorityLate;
+    private volatile long slowLinkEndNanos = System.nanoTime();
 
     // Concurrent transactions share these requests to all peers. Guarded by this.
     private long announcedVersion = -1;
@@ -108,7 +111,7 @@ public final class MetadataAccess {
                         _ -> hadQuorum ? pingControllers(stepTimeout) : CompletableFuture.completedFuture(false));
     }
 
-    /** Completes with true as soon as a majority has answered. After {@code timeout}, a late majority of the previous pings counts. */
+    /** Completes with true as soon as a majority has answered. After {@code timeout}, it suffices that one has recently answered late. */
     private CompletableFuture<Boolean> pingControllers(Duration timeout) {
         CompletableFuture<Boolean> majority = new CompletableFuture<>();
         AtomicInteger answerCount = new AtomicInteger();
@@ -128,8 +131,14 @@ public final class MetadataAccess {
         }
         CompletableFuture<Boolean> result = new CompletableFuture<Boolean>()
                 .completeOnTimeout(
-                        configuredControllers.isEmpty() || wasMajorityLate, timeout.toMillis(), TimeUnit.MILLISECONDS);
-        var _ = majority.thenAccept(hasAnswered -> wasMajorityLate = !result.complete(hasAnswered) && hasAnswered);
+                        configuredControllers.isEmpty() || System.nanoTime() - slowLinkEndNanos < 0,
+                        timeout.toMillis(),
+                        TimeUnit.MILLISECONDS);
+        var _ = majority.thenAccept(hasAnswered -> {
+            if (!result.complete(hasAnswered) && hasAnswered) {
+                slowLinkEndNanos = System.nanoTime() + SLOW_LINK_DURATION.toNanos();
+            }
+        });
         return result;
     }
 

@@ -82,6 +82,20 @@ class FieldTypesIT {
     }
 
     @Test
+    void rendersIntegerKeysUntilTheFieldHasAFraction() {
+        String search = "{'size':0,'aggs':{'terms':{'terms':{'field':'size'}}}}";
+        createIndex("fractions", "{}");
+        writeDocuments("fractions", Collections.nCopies(60, "{'size':7}"));
+        assertThat(sendSearch("fractions", "", search).requireSuccess().findValues("key"))
+                .hasToString("[7]");
+
+        writeDocuments("fractions", List.of("{'size':7.5}"));
+
+        assertThat(sendSearch("fractions", "", search).requireSuccess().findValues("key"))
+                .hasToString("[7.0, 7.5]");
+    }
+
+    @Test
     void findsUntypedValuesByTheAnalyzerOfAReplacedTemplate() {
         client.put("/replaced", toJson("{'settings':{'number_of_shards':6,'mapping.total_fields.limit':0}}"))
                 .requireSuccess();

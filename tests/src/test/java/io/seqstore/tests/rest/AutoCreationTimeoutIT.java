@@ -19,6 +19,12 @@ class AutoCreationTimeoutIT {
                     "the quorum is lost",
                     () -> cluster.getClient("node-1").get("/_health/ready").status() == 503);
 
+            // The first write loads classes, which the measured one must not wait for.
+            assertThat(cluster.getClient("node-1")
+                            .put("/unmeasured/_doc/1?timeout=100ms", Map.of())
+                            .status())
+                    .isEqualTo(503);
+
             long startNanos = System.nanoTime();
             int status = cluster.getClient("node-1")
                     .put("/absent/_doc/1?timeout=100ms", Map.of())

@@ -80,21 +80,39 @@ class ExpensiveSearchIT {
 
     @Test
     void servesAnotherIndexWhileAFullQueueRefusesExpensiveSearches() {
-        Polling.waitUntil("10 searches of another index complete before any of the 25 admitted searches", () -> {
-            List<CompletableFuture<JsonResponse>> searches = startSearches(30, "4s");
+        // Each would run for minutes, so none ends before it is cancelled.
+        Map<String, ?> body = createNestedRanges(200);
+        List<CompletableFuture<JsonResponse>> searches = Stream.generate(() -> CompletableFuture.supplyAsync(
+                        () -> client.post("/logs/_search", body), Thread::startVirtualThread))
+                .limit(30)
+                .toList();
+        try {
             Polling.waitUntil(
                     "5 searches have ended", () -> listStatuses(searches).size() >= 5);
             for (int index = 0; index < 10; index++) {
-                assertThat(client.get("/small/_count")
-                                .requireSuccess()
-                                .path("count")
-                                .asInt())
-                        .isEqualTo(10);
+                assertThat(SampleLogs.countDocuments(client, "/small/_count")).isEqualTo(10);
             }
-            List<Integer> statuses = listStatuses(searches);
-            searches.forEach(CompletableFuture::join);
-            return statuses.equals(Collections.nCopies(5, 429));
-        });
+
+            assertThat(listStatuses(searches)).isEqualTo(Collections.nCopies(5, 429));
+        } finally {
+            Polling.waitUntil("the searches are cancelled", () -> {
+                client.post("/_tasks/_cancel");
+                return searches.stream().allMatch(CompletableFuture::isDone);
+            });
+        }
+    }
+
+    /** Passes each document to {@code rangeCount} squared metrics, with a short body. */
+    private static Map<String, ?> createNestedRanges(int rangeCount) {
+        Map<String, ?> ranges = Map.of(
+                "field",
+                "number",
+                "ranges",
+                IntStream.range(0, rangeCount)
+                        .mapToObj(index -> Map.of("from", index))
+                        .toList());
+        Map<String, ?> inner = Map.of("range", ranges, "aggs", Map.of("c", Map.of("sum", Map.of("field", "number"))));
+        return Map.of("size", 0, "aggs", Map.of("a", Map.of("range", ranges, "aggs", Map.of("b", inner))));
     }
 
     /** Each search takes seconds, so they arrive faster than they end. The queue has room for 1,000 of them. */
@@ -108,17 +126,7 @@ class ExpensiveSearchIT {
             SampleLogs.createIndex(overloaded, "small", "{\"number_of_replicas\":0}", 0, 10);
             JsonClient node = overloaded.getClient();
             // A body as long as EXPENSIVE_BODY would first fill http.max_in_flight_read_bytes.
-            Map<String, ?> ranges = Map.of(
-                    "field",
-                    "number",
-                    "ranges",
-                    IntStream.range(0, 70)
-                            .mapToObj(index -> Map.of("from", index))
-                            .toList());
-            Map<String, ?> inner =
-                    Map.of("range", ranges, "aggs", Map.of("c", Map.of("sum", Map.of("field", "number"))));
-            Map<String, ?> body =
-                    Map.of("size", 0, "aggs", Map.of("a", Map.of("range", ranges, "aggs", Map.of("b", inner))));
+            Map<String, ?> body = createNestedRanges(70);
             Queue<JsonResponse> responses = new ConcurrentLinkedQueue<>();
             Polling.waitUntil("a search is refused for the time that others have queued", () -> {
                 var _ = CompletableFuture.runAsync(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import java.io.UncheckedIOException;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +42,7 @@ class LargePageIT {
 
             AtomicInteger servedCount = new AtomicInteger();
             AtomicBoolean isRunning = new AtomicBoolean(true);
-            List<Future<?>> readers = new ArrayList<>();
+            List<Future<Integer>> readers = new ArrayList<>();
             for (int index = 0; index < CLIENT_COUNT; index++) {
                 readers.add(clients.submit(() -> fetchPages(client, isRunning, servedCount)));
             }
@@ -61,20 +63,38 @@ class LargePageIT {
             } finally {
                 isRunning.set(false);
             }
-            for (Future<?> reader : readers) {
-                reader.get();
+            int truncatedCount = 0;
+            for (Future<Integer> reader : readers) {
+                truncatedCount += reader.get();
             }
+            // Two pages exceed the memory of unread responses, and the node's pauses count towards their 2 s of grace.
+            assertThat(truncatedCount)
+                    .as("responses that were truncated, against the evictions in the log")
+                    .isLessThanOrEqualTo((int) cluster.readLog(coordinator)
+                            .lines()
+                            .filter(line -> line.contains("unread responses exceed their memory"))
+                            .count());
             assertThat(servedCount.get()).isPositive();
         }
     }
 
-    private static void fetchPages(JsonClient client, AtomicBoolean isRunning, AtomicInteger servedCount) {
+    /** Returns the number of truncated responses. */
+    private static int fetchPages(JsonClient client, AtomicBoolean isRunning, AtomicInteger servedCount) {
+        int truncatedCount = 0;
         while (isRunning.get()) {
-            JsonResponse response = client.get("/large/_search?size=" + PAGE_SIZE);
+            JsonResponse response;
+            try {
+                response = client.get("/large/_search?size=" + PAGE_SIZE);
+            } catch (UncheckedIOException failure) {
+                assertThat(failure.getCause()).isNotInstanceOf(HttpTimeoutException.class);
+                truncatedCount++;
+                continue;
+            }
             if (response.status() != 429) {
                 assertThat(response.requireSuccess().at("/hits/hits").size()).isEqualTo(PAGE_SIZE);
                 servedCount.incrementAndGet();
             }
         }
+        return truncatedCount;
     }
 }

@@ -1,48 +1,28 @@
 package io.seqstore.tests.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.rest.Server;
+import io.seqstore.tests.harness.RouteCase;
 import io.seqstore.tests.harness.SecuredNode;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.rest.RestChecker;
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs every route as a restricted user, as that user's key, and after their revocation. A new route needs a row in {@link #TABLE}. */
+/** Runs every route as a restricted user, as that user's key, and after their revocation. A new route needs a row in {@link RouteCase#TABLE}. */
 class RouteAccessIT {
-    private static final String TABLE = "/route-access.txt";
     private static final List<String> FOREIGN_NAMES = List.of("foreign-index", "foreign-alias", "logs-foreign-eu");
     private static final String FOREIGN_SOURCE = "{'@timestamp':'2027-01-01T00:00:00Z','classified':'classified'}";
-    private static final Pattern VARIABLE = Pattern.compile("\\{([a-z_]+)}");
-
-    /** @param target the route's path, with a query */
-    private record RouteCase(List<Integer> expectedStatuses, String method, String target, String body) {
-        String getRouteName() {
-            return method + " " + target.split("\\?", 2)[0];
-        }
-
-        String formatRequest(Map<String, String> variables) {
-            return VARIABLE.matcher((method + " " + target + " " + body).strip())
-                    .replaceAll(match -> variables.getOrDefault(match.group(1), "1"))
-                    .replace("\\n", "\n");
-        }
-    }
 
     @Test
     void coversEveryRoute(@TempDir Path directory) throws Exception {
@@ -58,8 +38,8 @@ class RouteAccessIT {
                 "transport.port",
                 "0"));
         try (Server server = Server.start(settings)) {
-            assertThat(readCases().stream().map(RouteCase::getRouteName))
-                    .as("the routes in %s", TABLE)
+            assertThat(RouteCase.readCases().stream().map(RouteCase::getRouteName))
+                    .as("the routes in %s", RouteCase.TABLE)
                     .containsExactlyInAnyOrderElementsOf(server.listRoutes());
         }
     }
@@ -77,14 +57,15 @@ class RouteAccessIT {
             Map<String, RouteCase> casesByRequest = new HashMap<>();
             for (String name : FOREIGN_NAMES) {
                 variables.putAll(Map.of("index", name, "name", name));
-                readCases().forEach(routeCase -> casesByRequest.put(routeCase.formatRequest(variables), routeCase));
+                RouteCase.readCases()
+                        .forEach(routeCase -> casesByRequest.put(routeCase.formatRequest(variables), routeCase));
             }
 
             casesByRequest.forEach((request, routeCase) -> Stream.of(user, key).forEach(caller -> {
                 JsonResponse response = caller.exchangeRequest(request);
                 softly.assertThat(response.status())
                         .as("%s: %s", request, response.text())
-                        .isIn(routeCase.expectedStatuses);
+                        .isIn(routeCase.expectedStatuses());
                 softly.assertThat(response.text())
                         .as(request)
                         .doesNotContain(Stream.concat(FOREIGN_NAMES.stream(), Stream.of("classified"))
@@ -116,7 +97,7 @@ class RouteAccessIT {
         casesByRequest.forEach((request, routeCase) -> softly.assertThat(
                         revoked.exchangeRequest(request).status())
                 .as("after the revocation: %s", request)
-                .isEqualTo(routeCase.target.startsWith("/_health/") ? 200 : 401));
+                .isEqualTo(routeCase.target().startsWith("/_health/") ? 200 : 401));
     }
 
     /** Only its owner's roles restrict it. */
@@ -170,27 +151,5 @@ class RouteAccessIT {
                 admin.sendRequest("GET /_async_search/" + variables.get("id")),
                 admin.sendRequest("POST /_search {'pit':{'id':'" + variables.get("pit_id") + "'}}")
                         .required("hits"));
-    }
-
-    private static List<RouteCase> readCases() throws IOException {
-        List<RouteCase> cases = new ArrayList<>();
-        try (InputStream input = requireNonNull(RouteAccessIT.class.getResourceAsStream(TABLE))) {
-            new String(input.readAllBytes(), UTF_8)
-                    .lines()
-                    .filter(line -> !line.isEmpty() && !line.startsWith("#"))
-                    .map(line -> line.split(" \\| ", 4))
-                    .forEach(columns -> {
-                        List<Integer> statuses = Stream.of(columns[0].split(",", -1))
-                                .map(Integer::valueOf)
-                                .toList();
-                        for (String method : columns[1].split(",", -1)) {
-                            for (String target : columns[2].split(" ", -1)) {
-                                cases.add(
-                                        new RouteCase(statuses, method, target, columns.length > 3 ? columns[3] : ""));
-                            }
-                        }
-                    });
-        }
-        return cases;
     }
 }

@@ -15,8 +15,8 @@ import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.replication.port.FileCopyStream;
 import java.io.IOException;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A data directory gets no batch of format 2 before it records feature level 3. */
@@ -50,19 +50,21 @@ class ColumnFormatTest {
         assertThat(BatchSealer.hasSameOperations(stored, List.of(batch))).isTrue();
     }
 
-    @Test
-    void aFileCopyWaitsForTheLevelOfItsSource() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"3, 2", "4, 2", "4, 3"})
+    void aFileCopyWaitsForTheLevelOfItsSource(int sourceLevel, int targetLevel) throws IOException {
         TestStorage source = new TestStorage(1);
+        source.storage.setFeatureLevel(() -> sourceLevel);
         writeColumnBatch(source);
         source.copy.advanceGlobalCheckpoint(DOCUMENT_COUNT - 1);
         TestStorage target = new TestStorage(2);
         try (FileCopyStream snapshot = source.copy.openFileCopy()) {
-            target.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_3_0);
+            target.storage.setFeatureLevel(() -> targetLevel);
             assertThatThrownBy(() -> target.copy.beginInstall(snapshot.getDescriptor()))
                     .isInstanceOf(IOException.class)
-                    .hasMessageContaining("featureLevel=4");
+                    .hasMessageContaining("featureLevel=" + sourceLevel);
 
-            target.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_5_0);
+            target.storage.setFeatureLevel(() -> sourceLevel);
             target.copy.beginInstall(snapshot.getDescriptor()).close();
         }
     }

@@ -29,7 +29,9 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -212,29 +214,43 @@ class CopySalvageTest {
         assertThat(lossCount).isPositive();
     }
 
-    @Test
-    void damageInALogRecordLosesAtMostItsBlock() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageInALogRecordLosesAtMostItsBlock(boolean hasClientIds) throws IOException {
         test.storage.context.wal.sealFile();
         int earlierFileCount = test.findFiles(".wal").size();
         // Each source takes one block of about 40,000 bytes.
-        WriteRequest.Builder request = new WriteRequest.Builder();
-        for (int index = 0; index < 3; index++) {
+        Supplier<byte[]> sources = () -> {
             byte[] value = new byte[40_000];
             test.random.nextBytes(value);
-            request.addItem(
-                    WriteItem.GENERATED, ("{\"value\":\"" + HexFormat.of().formatHex(value) + "\"}").getBytes(UTF_8));
+            return ("{\"value\":\"" + HexFormat.of().formatHex(value) + "\"}").getBytes(UTF_8);
+        };
+        String lostId = "second";
+        if (hasClientIds) {
+            BatchBuilder builder = new BatchBuilder(1, 1);
+            IntSupplier sourceAdder = () -> {
+                byte[] source = sources.get();
+                return builder.addSource(source, 0, source.length);
+            };
+            test.writeDocuments(builder, sourceAdder, "first", lostId, "third");
+        } else {
+            WriteRequest.Builder request = new WriteRequest.Builder();
+            for (int index = 0; index < 3; index++) {
+                request.addItem(WriteItem.GENERATED, sources.get());
+            }
+            Batch batch = BatchBuilder.stampGenerated(
+                    request.build(RequestId.generate(0, test.random, 0, 1)), 1, test.model.maxSeqNo + 1, 1);
+            test.copy.appendBatch(batch);
+            test.storage.commitLog();
+            lostId = batch.getId(1);
         }
-        Batch batch = BatchBuilder.stampGenerated(
-                request.build(RequestId.generate(0, test.random, 0, 1)), 1, test.model.maxSeqNo + 1, 1);
-        test.copy.appendBatch(batch);
-        test.storage.commitLog();
         Path path = test.findFiles(".wal").stream().sorted().toList().get(earlierFileCount);
         test.disk.corruptByte(path, 60_000);
         assertThat(salvageOperations().size()).isEqualTo(expectedOperations.size() + 3);
         test.disk.corruptByte(path, 60_001);
 
         assertThat(salvageOperations().size()).isEqualTo(expectedOperations.size() + 2);
-        assertThat(damageReports).singleElement().asString().startsWith("lost _id=" + batch.getId(1));
+        assertThat(damageReports).singleElement().asString().startsWith("lost _id=" + lostId);
     }
 
     @Test

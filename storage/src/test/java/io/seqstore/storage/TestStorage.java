@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
 
 /** Storage with one copy on a {@link MemoryDisk}, and the model of that copy. */
 final class TestStorage {
@@ -59,6 +60,11 @@ final class TestStorage {
     }
 
     void writeDocuments(BatchBuilder builder, int sourceBytes, String... ids) throws IOException {
+        writeDocuments(builder, () -> addRandomSource(builder, sourceBytes), ids);
+    }
+
+    /** @param sourceAdder adds a source to {@code builder} and returns its index */
+    void writeDocuments(BatchBuilder builder, IntSupplier sourceAdder, String... ids) throws IOException {
         RequestId requestId = RequestId.generate(0, random, 0, 1);
         long seqNo = copy.getState().maxSeqNo();
         for (int itemIndex = 0; itemIndex < ids.length; itemIndex++) {
@@ -73,7 +79,7 @@ final class TestStorage {
                             previous == null ? -1 : previous.seqNo(),
                             requestId,
                             itemIndex),
-                    addRandomSource(builder, sourceBytes));
+                    sourceAdder.getAsInt());
         }
         copy.appendBatch(builder.build());
         storage.commitLog();

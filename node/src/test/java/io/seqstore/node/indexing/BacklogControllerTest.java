@@ -11,8 +11,10 @@ class BacklogControllerTest {
     @Test
     void pacesASustainedBacklogAndReleasesGradually() {
         assertThat(recordEstimates(100, 0.45, true)).isStrictlyBetween(0.9, 1.0);
-        assertThat(recordEstimates(1, 0, true)).isGreaterThan(0.85);
-        assertThat(recordEstimates(30, 0, true)).isZero();
+        assertThat(recordEstimates(1, 0, true)).isGreaterThan(0.89);
+        // The integral term falls from 0.33 by 0.0112 per tick.
+        assertThat(recordEstimates(28, 0, true)).isPositive();
+        assertThat(recordEstimates(1, 0, true)).isZero();
     }
 
     @Test

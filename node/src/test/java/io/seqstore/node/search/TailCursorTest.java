@@ -91,6 +91,31 @@ class TailCursorTest {
                 .toList();
     }
 
+    @Test
+    void refusesEveryTruncationExceptTheOneBeforeTheLimits() {
+        TailCursor cursor = new TailCursor(
+                "cluster",
+                Map.of(
+                        new ShardId(7, 1), new Position(1, 1L << 40, 1L << 41),
+                        new ShardId(8, 0), new Position(2, 5, 100_000)));
+        String text = cursor.encode();
+        // An absent limit takes one byte.
+        int positionBytes = Base64.getUrlDecoder().decode(cursor.withoutLimits().encode()).length - 2;
+        int validLength = Math.ceilDiv(4 * positionBytes, 3);
+
+        assertThat(TailCursor.parse(text)).isEqualTo(cursor);
+        assertThat(TailCursor.parse(text.substring(0, validLength))).isEqualTo(cursor.withoutLimits());
+        for (int length = 0; length < text.length(); length++) {
+            String prefix = text.substring(0, length);
+            if (length != validLength) {
+                assertThatThrownBy(() -> TailCursor.parse(prefix), "length=%d", length)
+                        .isInstanceOfSatisfying(
+                                StoreException.class,
+                                failure -> assertThat(failure.getStatus()).isEqualTo(400));
+            }
+        }
+    }
+
     /** The limits follow these bytes. A cursor without them loses no match. */
     @Test
     void readsACursorOfRelease040AndRefusesEachTruncation() {

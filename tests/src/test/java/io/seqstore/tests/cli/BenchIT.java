@@ -16,19 +16,27 @@ class BenchIT {
         Path file = Files.writeString(
                 directory.resolve("documents.ndjson"), "{\"message\":\"Request FAILED\"}\r\n{\"message\":\"ok\"}\r\n");
         try (TestCluster cluster = TestCluster.start(1)) {
-            String output = runBench(cluster, file, 3);
-            // A run sends no bulk if its writers first get the processor after its end.
-            if (cluster.getClient()
-                            .get("/spread-*/_count")
-                            .requireSuccess()
-                            .required("count")
-                            .asInt()
-                    == 0) {
-                cluster.getClient()
-                        .delete("/spread-0,spread-1,spread-2,spread-3")
-                        .requireSuccess();
-                output = runBench(cluster, file, 30);
-            }
+            String output = runSeqstore(
+                            "bench",
+                            "--url=" + cluster.getNode("node-1").getHttpUrl(),
+                            "--json",
+                            "--documents=" + file,
+                            "--mapping=dynamic",
+                            "--index=spread",
+                            "--indices=4",
+                            "--index-per-document",
+                            "--shards=1",
+                            "--replicas=0",
+                            "--bulk-size=1000",
+                            "--rate=500",
+                            // Unlike a timed phase, it sends its bulk however late the writers start.
+                            "--preload=1000",
+                            "--warmup=0",
+                            "--duration=3",
+                            "--search-kinds=rare_term,common_term",
+                            "--searches-per-second=6",
+                            "--keep-indices")
+                    .requireStatus(0);
 
             assertThat(output)
                     .contains(
@@ -46,27 +54,5 @@ class BenchIT {
                         .isPositive();
             }
         }
-    }
-
-    private static String runBench(TestCluster cluster, Path file, int durationSeconds) throws Exception {
-        return runSeqstore(
-                        "bench",
-                        "--url=" + cluster.getNode("node-1").getHttpUrl(),
-                        "--json",
-                        "--documents=" + file,
-                        "--mapping=dynamic",
-                        "--index=spread",
-                        "--indices=4",
-                        "--index-per-document",
-                        "--shards=1",
-                        "--replicas=0",
-                        "--bulk-size=1000",
-                        "--rate=500",
-                        "--warmup=0",
-                        "--duration=" + durationSeconds,
-                        "--search-kinds=rare_term,common_term",
-                        "--searches-per-second=6",
-                        "--keep-indices")
-                .requireStatus(0);
     }
 }

@@ -26,7 +26,7 @@ class WarmupIT {
             .mapToObj(number -> "{\"index\":{}}\n{\"@timestamp\":" + (1_800_000_000_000L + number)
                     + ",\"message\":\"request " + number % 7 + " failed\",\"bytes\":" + number % 100 + "}\n")
             .collect(Collectors.joining());
-    private static final Pattern WARMUP_END = Pattern.compile("the warm-up ended after .* and (\\d+) searches");
+    private static final Pattern WARMUP_END = Pattern.compile("the warm-up ended after .* and (\\d+) searches: (\\w+)");
 
     @Test
     void nextNodeMayStopOnlyAfterTheWarmupWhichChangesNoAnswer() throws Exception {
@@ -108,11 +108,18 @@ class WarmupIT {
     private static int waitForWarmupSearchCount(TestCluster cluster, String nodeName, int logOffset) {
         return Polling.retryUntilSuccess("the warm-up has ended", () -> {
             try {
-                Matcher matcher = WARMUP_END.matcher(cluster.readLog(nodeName));
-                if (!matcher.find(logOffset)) {
+                String log = cluster.readLog(nodeName).substring(logOffset);
+                Matcher matcher = WARMUP_END.matcher(log);
+                if (!matcher.find()) {
                     throw new IllegalStateException("the log has no end of a warm-up");
                 }
-                return Integer.parseInt(matcher.group(1));
+                int searchCount = Integer.parseInt(matcher.group(1));
+                if (searchCount == 0) {
+                    // WarmupScheduleTest checks these two decisions with exact times.
+                    assertThat(matcher.group(2)).isIn("FEW_WRITES", "TIMED_OUT");
+                    assertThat(log).doesNotContain("a step of the warm-up failed");
+                }
+                return searchCount;
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

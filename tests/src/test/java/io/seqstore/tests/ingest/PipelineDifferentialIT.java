@@ -3,8 +3,10 @@ package io.seqstore.tests.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Json;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.search.ComparedServers;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares each processor with OpenSearch's. A row has processors, then documents; a backquote stands for a single quote. */
 @Tag("external")
@@ -102,10 +105,45 @@ class PipelineDifferentialIT {
         compareResults(processors, List.of(documents.split(" ; ")));
     }
 
-    private static List<Object> compareResults(String processors, List<String> documents) {
-        String body = toJson("{'pipeline':{'processors':[" + processors + "]},'docs':["
+    /** OpenSearch truncates the result of a compound assignment, so it gets the equivalent plain one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"+", "-", "*", "/", "%"})
+    void promotesTheResultOfACompoundAssignment(String operator) {
+        List<String> documents = List.of("{'i':7}", "{'i':-250}", "{'i':0}", "{'i':2.5}", "{'i':'text'}", "{}");
+        String script = "{'script':{'source':'ctx.i %s 1.5'}}";
+
+        assertThat(simulatePipeline(SERVERS.getSeqstore(), formatBody(script.formatted(operator + "="), documents)))
+                .isEqualTo(simulatePipeline(
+                        SERVERS.getOpenSearch(), formatBody(script.formatted("= ctx.i " + operator), documents)));
+    }
+
+    /** OpenSearch rejects an hour of one digit in ISO 8601, so it gets two. */
+    @ParameterizedTest
+    @CsvSource(delimiterString = " ## ", quoteCharacter = '~', textBlock = """
+            %{TIMESTAMP_ISO8601:t} %{WORD:w} ## 2027-01-08T9:05:00+01:00 up
+            %{SYSLOGLINE} ## 2027-01-08T9:05:00+01:00 host su[1]: text
+            %{SYSLOG5424LINE} ## <34>1 2027-01-08T9:05:00Z host su - - [i@1 k=v] text
+            """)
+    void matchesAnHourOfOneDigitLikeOneOfTwo(String pattern, String line) throws IOException {
+        String body =
+                formatBody("{'grok':{'field':'a','patterns':['" + pattern + "']}}", List.of("{'a':'" + line + "'}"));
+        Object expected = simulatePipeline(SERVERS.getOpenSearch(), body.replace("T9:", "T09:"))
+                .getFirst();
+        Object actual = simulatePipeline(SERVERS.getSeqstore(), body).getFirst();
+
+        assertThat(expected).isNotEqualTo("failed");
+        assertThat(Json.MAPPER.readTree(Json.MAPPER.writeValueAsString(actual).replace("T9:", "T09:")))
+                .isEqualTo(Json.MAPPER.valueToTree(expected));
+    }
+
+    private static String formatBody(String processors, List<String> documents) {
+        return toJson("{'pipeline':{'processors':[" + processors + "]},'docs':["
                 + documents.stream().map(source -> "{'_source':" + source + "}").collect(Collectors.joining(","))
                 + "]}");
+    }
+
+    private static List<Object> compareResults(String processors, List<String> documents) {
+        String body = formatBody(processors, documents);
         List<Object> expected = simulatePipeline(SERVERS.getOpenSearch(), body);
         List<Object> actual = simulatePipeline(SERVERS.getSeqstore(), body);
         for (int index = 0; index < documents.size(); index++) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonResponse;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
@@ -95,15 +96,26 @@ class KnownSearchBugsIT extends SharedNode {
         JsonNode expected = fetchSample("day-*");
         assertThat(fetchSample("day-*")).isEqualTo(expected);
         rest.sendRequest("POST /day-*/_flush");
+        Polling.waitUntil(
+                "the search omits day-0",
+                () -> requestSample("day-*")
+                        .headers()
+                        .firstValue("Server-Timing")
+                        .orElse("")
+                        .contains("omitted=1"));
+        assertThat(fetchSample("day-*")).isEqualTo(expected);
         assertThat(fetchSample("day-1")).isEqualTo(expected);
         rest.sendRequest("POST /day-*/_forcemerge");
         assertThat(fetchSample("day-*")).isEqualTo(expected);
     }
 
     private JsonNode fetchSample(String indexExpression) {
-        return rest.sendRequest("""
+        return requestSample(indexExpression).requireSuccess().required("aggregations");
+    }
+
+    private JsonResponse requestSample(String indexExpression) {
+        return rest.exchangeRequest("""
                 POST /%s/_search {'size':0,'query':{'range':{'@timestamp':{'gte':%d}}},'aggs':{'sample':{
-                 'random_sampler':{'probability':0.1,'seed':7},'aggs':{'bytes':{'sum':{'field':'bytes'}}}}}}""".formatted(indexExpression, START_MILLIS + DAY_MILLIS))
-                .required("aggregations");
+                 'random_sampler':{'probability':0.1,'seed':7},'aggs':{'bytes':{'sum':{'field':'bytes'}}}}}}""".formatted(indexExpression, START_MILLIS + DAY_MILLIS));
     }
 }

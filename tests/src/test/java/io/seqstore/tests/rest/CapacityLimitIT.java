@@ -3,8 +3,10 @@ package io.seqstore.tests.rest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -63,23 +65,28 @@ class CapacityLimitIT {
                 .withHeader("x-elastic-client-meta", "es=8.19.0,js=20.1.0,t=8.9.6,hc=20.1.0,h=bp")
                 .post("/daily/_bulk", "{\"index\":{}}\n{}\n"));
         // The other destination gives no reason to discard this line.
-        JsonResponse mixedBulk = node.client()
-                .withHeader("x-elastic-client-meta", "es=8.19.0,js=20.1.0,t=8.9.6,hc=20.1.0,h=bp")
-                .post("/_bulk?timeout=2s", """
-                        {"index":{"_index":"daily"}}
-                        {}
-                        {"index":{"_index":"healthy"}}
-                        {}
-                        """);
-        assertThat(mixedBulk.getJson().findValuesAsText("status")).isNotEmpty().isSubsetOf("429", "503", "201");
+        RestChecker shipper = new RestChecker(
+                node.client().withHeader("x-elastic-client-meta", "es=8.19.0,js=20.1.0,t=8.9.6,hc=20.1.0,h=bp"));
+        String mixedBody =
+                "{'index':{'_index':'daily'}}\n{'bulk':'%1$s'}\n{'index':{'_index':'healthy'}}\n{'bulk':'%1$s'}\n";
+        List<String> statuses = shipper.exchangeRequest("POST /_bulk?timeout=2s " + mixedBody.formatted("timed"))
+                .getJson()
+                .findValuesAsText("status");
+        assertThat(statuses).isSubsetOf("429", "503", "201").first().isIn("429", "503");
+        CompletableFuture<JsonNode> heldMixedBulk = CompletableFuture.supplyAsync(
+                () -> shipper.sendRequest("POST /_bulk " + mixedBody.formatted("held")), Thread::startVirtualThread);
         assertThatThrownBy(() -> heldBulk.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-        node.sendRequest("DELETE /filler-1,filler-2,healthy");
+        assertThat(heldMixedBulk).isNotDone();
+        node.sendRequest("DELETE /filler-1,filler-2");
         node.sendRequest("DELETE /_data_stream/logs-healthy.otel-default");
         node.sendRequest("DELETE /_cluster/drain/node-1");
 
         assertThat(heldBulk.get().requireSuccess().findValuesAsText("status")).containsExactly("201");
-        assertThat(node.countDocuments("daily")).isOne();
-        node.sendRequest("DELETE /daily");
+        assertThat(heldMixedBulk.get().findValuesAsText("status")).containsExactly("201", "201");
+        assertThat(node.countDocuments("daily")).isEqualTo(2);
+        node.sendRequest("POST /healthy/_refresh");
+        node.checkResponse("GET /healthy/_count?q=bulk:held", 200, "{'count':1}");
+        node.sendRequest("DELETE /daily,healthy");
     }
 
     @Test

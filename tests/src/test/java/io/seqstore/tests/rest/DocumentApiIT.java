@@ -358,7 +358,7 @@ class DocumentApiIT extends SharedCluster {
                 .repeat(10_000)
                 .getBytes(UTF_8);
         long acknowledgedCount = 0;
-        // An admitted bulk can still get 429 from a busy shard. MemoryBudgetTest shows that one is always admitted.
+        // An admitted bulk can still get 429 from a busy shard, which is the only reason for another round.
         for (int round = 0; round < 5 && acknowledgedCount == 0; round++) {
             List<CompletableFuture<JsonResponse>> responses = Stream.generate(() -> CompletableFuture.supplyAsync(
                             () -> first.client().post("/flooded/_bulk", body), Thread::startVirtualThread))
@@ -369,6 +369,12 @@ class DocumentApiIT extends SharedCluster {
                 assertThat(Set.copyOf(statuses)).isNotEmpty().isSubsetOf("201", "429");
                 acknowledgedCount += Collections.frequency(statuses, "201");
             }
+            assertThat(acknowledgedCount > 0
+                            || responses.stream()
+                                    .anyMatch(
+                                            response -> !response.join().text().contains("http.max_in_flight_bytes")))
+                    .as("one of the competing bulks gets request memory")
+                    .isTrue();
         }
         assertThat(first.countDocuments("flooded")).isPositive().isEqualTo(acknowledgedCount);
     }

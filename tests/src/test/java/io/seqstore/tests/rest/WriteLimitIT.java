@@ -189,7 +189,6 @@ class WriteLimitIT {
         String pendingItems = IntStream.range(0, 60)
                 .mapToObj("{\"create\":{\"_index\":\"pinned\",\"_id\":\"%d\"}}\n{}\n"::formatted)
                 .collect(Collectors.joining());
-        // With an id, it would be looked up in the pinned index.
         String redirectedItem = "{\"create\":{\"_index\":\"successor\"}}\n{}\n";
         // A slice has at most 1,000 targets.
         String sliceBoundary = IntStream.range(0, 1_000)
@@ -208,6 +207,37 @@ class WriteLimitIT {
                     .endsWith("429");
             assertThat(redirectFirst.status()).isEqualTo(503);
             assertThat(redirectFirst.text()).contains("repeat the bulk with [resend_index]");
+
+            // An item with an id is first looked up in the pinned index, so its routing selects a shard that has a
+            // copy.
+            String storedId = pendingFirst.getJson().findParents("status").stream()
+                    .filter(item -> item.path("status").asInt() == 201)
+                    .findFirst()
+                    .orElseThrow()
+                    .required("_id")
+                    .asText();
+            String itemWithId = "{\"create\":{\"_index\":\"successor\",\"_id\":\"absent\",\"routing\":\"%s\"}}\n{}\n"
+                    .formatted(storedId);
+            assertThat(first.client()
+                            .post("/_bulk?resend_index=pinned", itemWithId)
+                            .requireSuccess()
+                            .findValuesAsText("status"))
+                    .containsExactly("412");
+            String slowPath = "/_bulk?resend_index=pinned&timeout=8s";
+            CompletableFuture<JsonResponse> idFirst = CompletableFuture.supplyAsync(
+                    () -> first.client()
+                            .post(
+                                    slowPath,
+                                    itemWithId + sliceBoundary + pendingItems.replace("_id\":\"", "_id\":\"third-")),
+                    Thread::startVirtualThread);
+            JsonResponse idLast = first.client()
+                    .post(slowPath, pendingItems.replace("_id\":\"", "_id\":\"fourth-") + sliceBoundary + itemWithId);
+
+            assertThat(idLast.requireSuccess().findValuesAsText("status"))
+                    .contains("201", "503")
+                    .endsWith("429");
+            assertThat(idFirst.join().status()).isEqualTo(503);
+            assertThat(idFirst.join().text()).contains("repeat the bulk with [resend_index]");
         } finally {
             cluster.startNodes("node-3");
             cluster.waitForGreen();

@@ -59,9 +59,9 @@ class BulkApiIT extends SharedCluster {
     @Test
     void sendsAResponseThatExceedsTheHeap() throws Exception {
         HttpRequest request = HttpRequest.newBuilder(
-                        URI.create(first.client().getBaseUrl() + "/refused/_bulk?pipeline=" + "p".repeat(10_000)))
+                        URI.create(first.client().getBaseUrl() + "/refused/_bulk?pipeline=" + "p".repeat(1024)))
                 .header("Content-Type", "application/x-ndjson")
-                .POST(HttpRequest.BodyPublishers.ofString("{\"index\":{}}\n{}\n".repeat(50_000)))
+                .POST(HttpRequest.BodyPublishers.ofString("{\"index\":{}}\n{}\n".repeat(500_000)))
                 .build();
         try (HttpClient client = HttpClient.newHttpClient()) {
             HttpResponse<InputStream> response = client.send(request, HttpResponse.BodyHandlers.ofInputStream());

@@ -15,17 +15,17 @@ Verifying again after the search: damaged bytes would still drive the decoders.
 
 | Search | From the mapping | From verified copies |
 |---|---|---|
-| `term` | 3.1 to 3.6 | 3.1 to 3.6 |
-| `match`, top 10 | 5.1 to 5.3 | 5.5 to 6.1 |
-| Count of a phrase | 10.4 to 11.0 | 10.4 to 11.6 |
-| `*123*` on a keyword | 7.6 to 9.6 | 9.0 to 10.3 |
-| Count of a `range` over a whole column | 11.0 to 12.0 | 11.5 to 12.5 |
-| `match`, newest 100 | 6.5 to 7.0 | 6.4 to 6.7 |
-| Filtered `date_histogram` | 4.8 to 5.4 | 5.2 to 6.1 |
-| `terms` with `avg` | 57.4 to 63.1 | 50.7 to 66.0 |
-| `terms` on 300,000 values | 19.3 to 19.9 | 18.4 to 21.4 |
-| Sort by that keyword | 8.3 to 9.3 | 9.1 to 11.4 |
+| `term` | 2.9 to 4.2 | 3.0 to 3.4 |
+| `match`, top 10 | 4.0 to 5.7 | 4.0 to 5.8 |
+| Count of a phrase | 8.4 to 9.7 | 9.5 to 10.3 |
+| `*123*` on a keyword | 7.6 to 8.6 | 9.1 to 11.2 |
+| Count of a `range` over a whole column | 8.4 to 11.8 | 8.0 to 10.4 |
+| `match`, newest 100 | 5.0 to 7.4 | 5.4 to 7.3 |
+| Filtered `date_histogram` | 4.1 to 5.2 | 4.2 to 5.5 |
+| `terms` with `avg` | 37.6 to 56.4 | 45.0 to 58.2 |
+| `terms` on 300,000 values | 13.4 to 16.2 | 15.8 to 24.7 |
+| Sort by that keyword | 6.4 to 10.6 | 7.9 to 10.3 |
 
-The geometric mean is 5% higher.
+The geometric mean is 7% higher. An earlier run gave 5%. Patterns, which decode every term, lose most: 14% and 28%.
 
 **Tests.** `DamagedPageTest.decodesVerifiedValuesWhileTheFileIsDamaged`. The original case gave 14,008 correct answers and no other.

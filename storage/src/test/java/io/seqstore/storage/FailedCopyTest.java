@@ -425,7 +425,7 @@ class FailedCopyTest {
     private static Disk createFailingDisk(Disk disk, String methodName, String suffix) {
         return (Disk) Proxy.newProxyInstance(
                 Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
-                    String path = arguments[0].toString();
+                    String path = arguments == null ? "" : arguments[0].toString();
                     if (method.getName().equals(methodName)
                             && path.contains(CopyDirectories.formatName(FAILED_SHARD_ID))
                             && path.endsWith(suffix)) {

@@ -17,5 +17,10 @@ Doing that only behind an item without an id was built and undone for the same r
 
 **Not covered.** A pipeline sets the id of the deferred item, and a later `index` or `create` names the new id and keeps it.
 
+**Why that stays open.** The pipeline does not exist yet, so the node cannot tell this bulk from one whose items are different documents, and must answer both alike. `[429, 201]` lets the retry overwrite.
+`[429, 429]` is the rejected option above, and `[400, 201]` drops the first line. The retry is a new request that does not refer to the first, so it cannot be ordered afterwards either.
+An overwrite needs an earlier `index` or `update`: a retried `create` gets 409. After a later `create`, the document ends as it would have in order, but that item got 201 instead of 409.
+`KnownWriteBugsIT.keepsALaterWriteToTheIdThatAMissingPipelineWouldSet` is the expected failure.
+
 **Test.** `IngestPipelineIT.defersALaterWriteWhoseKeyAPipelineChanges`, written with the fix. The failure was seen only with the finder's script. For the second fix,
 `defersOnlyTheLaterWritesThatCanReachTheDocumentOfADeferredId`.

@@ -14,8 +14,8 @@ or the outage of one index would stop these clients for all others.
 | Never refusing a later reservation of an admitted bulk | Any client can send the header, and 100 KB of gzip can expand to 100 MB. |
 | Claiming only during an outage | The bulks that fill the budget arrive before the first one is refused. |
 
-**Cost.** These clients have at most a sixth of the budget in bodies in flight, 200 MB at a heap of 6 GB, and wait beyond that. A chunked or compressed body is underestimated, so held bulks can exceed their share, but not the budget.
-A compressed bulk of winston is recognized only after its decompression. A node that is down, or at its limit of connections or handlers, still holds nothing.
+**Cost.** These clients have at most a sixth of the budget in bodies in flight, 200 MB at a heap of 6 GB, and wait beyond that. This version underestimated and misclassified compressed bodies; [load-3](load-3-share-of-held-bulks.md) replaced it.
+A node that is down, or at its limit of connections or handlers, still holds nothing.
 
 **Tests.** `HeldBulkMemoryIT#bulkOfTheJavaClientWaitsForRequestMemory` was an expected failure. `#bulksBeyondTheirShareStayUnreadAndAreStoredLater` replaces a test that demanded a timeout beyond the share: it requires
 that other clients keep their memory, and that every bulk is stored once. `HttpServerTest#aRequestThatWaitsForMemoryIsServedOnceItIsReleased` covers the retries of receiving and decompressing, but not that of parsing.

@@ -17,3 +17,17 @@ Other refusals in a pipeline also refuse all later items, to keep their order. A
 **Wrong guess.** The first version gave 429 for every unknown name. `BulkApiIT`, which uses a name of 10,000 characters, showed that no operator can cure some.
 
 **Test.** `IngestPipelineIT.defersOnlyTheItemsOfAMissingPipeline` and `RejectionPolicyTest`. `DocumentApiIT` (a missing pipeline), `CatalogApiIT` (an alias without a write index) and `WriteLimitIT` (a blocked data stream) now expect 429.
+
+## Why the rest stays open
+
+A bulk has one line that waits for an operator, perhaps for hours, and others that are stored. Its one response can do four things with that line:
+
+| Response | Result |
+|---|---|
+| None until the line is stored | The sender's few request slots fill, and its healthy lines are dropped from its queue. This was built; see lines-1. |
+| 429 for the item | winston, syslog-ng and OTLP exporters resend the stored lines too, and the Java ingester drops the line. pino resends only that line, in a bulk that is held, so each flush takes another of its five slots until it stops. |
+| 400 or 403 | The line is dropped and reported, as today. |
+| Success | It is true only if the line is stored durably elsewhere and written later. |
+
+A short hold before the 403 would delay every bulk for the whole outage, and save only the lines of its last seconds. So only the last row keeps every line. It needs a replicated store of deferred lines, with its own quota,
+access rules and replay, which is a new feature. `KnownWriteBugsIT.keepsABlockedLineOfAHeldBulkWithAnotherDestination` is the expected failure.

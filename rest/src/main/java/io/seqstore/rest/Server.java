@@ -12,6 +12,7 @@ import io.seqstore.node.catalog.lifecycle.Finalizer;
 import io.seqstore.node.catalog.lifecycle.LifecycleService;
 import io.seqstore.node.catalog.lifecycle.RolloverService;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
+import io.seqstore.node.ingest.CpuBudget;
 import io.seqstore.node.ingest.GeoIpDatabases;
 import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.node.snapshot.SnapshotService;
@@ -116,7 +117,8 @@ public final class Server implements AutoCloseable {
         services = new HttpServices(
                 new Router(),
                 new HeldBulkFilter(
-                        requireMembership(security.createRequestFilter(catalog.getMetadataAccess(), revocations))),
+                        requireMembership(security.createRequestFilter(catalog.getMetadataAccess(), revocations)),
+                        catalog.getMetadataAccess()),
                 limits,
                 RequestResources.createForWrites(limits, processorCount),
                 RequestResources.createForReads(limits, processorCount),
@@ -124,9 +126,7 @@ public final class Server implements AutoCloseable {
                 node.getTransport().getBusyPolling());
         snapshots = new SnapshotService(node, catalog);
         certificates = security.startCertificateMonitor(node);
-        pipelineWorkers = Executors.newFixedThreadPool(
-                processorCount,
-                Thread.ofPlatform().name("pipeline-", 0).daemon().factory());
+        pipelineWorkers = Executors.newFixedThreadPool(processorCount, CpuBudget.createThreadFactory("pipeline-"));
         finalizer = new Finalizer(node.getController(), catalog.getMetadataAccess(), node::getDirectoryLevel);
         registerEndpoints(catalog, rollover, revocations);
         InetSocketAddress address =

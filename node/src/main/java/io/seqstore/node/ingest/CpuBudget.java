@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 
 /**
@@ -21,9 +22,11 @@ public final class CpuBudget {
 
     private static final long NOT_STARTED = -1;
 
+    /** Four times the JVM's default. A {@link JavaRegex} backtracks on the stack, where its probes take up to half of the frames. */
+    private static final long STACK_BYTES = 4 << 20;
+
     private static final Executor PLATFORM_THREADS = Executors.newFixedThreadPool(
-            Runtime.getRuntime().availableProcessors(),
-            Thread.ofPlatform().name("cpu-budget-", 0).daemon().factory());
+            Runtime.getRuntime().availableProcessors(), createThreadFactory("cpu-budget-"));
 
     private final long limitNanos;
     private long nextCheckNanos = System.nanoTime() + UNMEASURED_NANOS;
@@ -31,6 +34,15 @@ public final class CpuBudget {
 
     public CpuBudget(Duration limit) {
         limitNanos = limit.toNanos();
+    }
+
+    /** Returns a factory of the threads that run pipelines. */
+    public static ThreadFactory createThreadFactory(String namePrefix) {
+        return Thread.ofPlatform()
+                .name(namePrefix, 0)
+                .stackSize(STACK_BYTES)
+                .daemon()
+                .factory();
     }
 
     public boolean isExhausted() {

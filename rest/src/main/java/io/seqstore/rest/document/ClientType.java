@@ -74,8 +74,18 @@ enum ClientType {
             case STANDARD -> Duration.ZERO;
             case WINSTON -> HOLD_TIMEOUT.minus(request.getWaitTime());
             case JAVASCRIPT_BULK_HELPER, JAVA -> request.getRemainingTimeout(HOLD_TIMEOUT);
-            case SYSLOG_NG, OTLP -> request.getRemainingTimeout(SHORT_HOLD_TIMEOUT);
+            case SYSLOG_NG, OTLP -> {
+                // The client's timeout has run since it sent the headers, also through the waits for threads.
+                Duration remaining = request.getDurationParameter("timeout", SHORT_HOLD_TIMEOUT)
+                        .minusNanos(request.getTrace().getElapsedNanos());
+                yield remaining.isNegative() ? Duration.ZERO : remaining;
+            }
         };
+    }
+
+    /** Returns whether no interim response extends the client's timeout. It resends a refused request. */
+    boolean hasFixedTimeout() {
+        return this == SYSLOG_NG || this == OTLP;
     }
 
     /** Returns the status of an interim response that restarts the client's read timeout, if there is one. */

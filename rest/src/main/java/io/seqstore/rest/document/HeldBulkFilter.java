@@ -1,6 +1,11 @@
 package io.seqstore.rest.document;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterHealth;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RequestFilter;
@@ -14,25 +19,50 @@ import java.util.concurrent.TimeUnit;
  * Holds a bulk while {@code next} fails with status 503, because the node has not joined its cluster or cannot confirm credentials.
  * It applies to the clients that would discard the request. The body is not yet buffered. Such a bulk also waits for request memory.
  */
-public record HeldBulkFilter(RequestFilter next) implements RequestFilter {
+public record HeldBulkFilter(RequestFilter next, MetadataAccess metadataAccess) implements RequestFilter {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     @Override
     public CompletableFuture<Authorizer> authenticate(RestRequest request, Privilege privilege) {
         CompletableFuture<Authorizer> result = next.authenticate(request, privilege);
-        if (!request.getPath().endsWith("/_bulk")) {
+        if (!request.getPath().endsWith("/_bulk")
+                || ClientType.identifySender(request, /* hasAttemptCount= */ true)
+                                .getInterimStatus()
+                        == null) {
             return result;
         }
         request.setMemoryWaitPolicy(HeldBulkFilter::startMemoryWait);
+        request.setWritabilityCheck(this::isWritable);
         if (result.state() == Future.State.SUCCESS) {
             return result;
         }
-        ClientType clientType = ClientType.identifySender(request, /* hasAttemptCount= */ false);
-        if (clientType.getInterimStatus() == null || PinnedIndex.parseParameters(request) != null) {
+        ClientType clientType = ClientType.identifyUnparsedSender(request);
+        if (clientType.getInterimStatus() == null) {
             return result;
         }
         request.setInterimStatus(clientType.getInterimStatus());
-        return retryWhileUnavailable(request, privilege, result, System.nanoTime(), clientType.getHoldTimeout(request));
+        return retryWhileUnavailable(
+                request,
+                privilege,
+                result,
+                System.nanoTime(),
+                request.getWaitTime(),
+                clientType.getHoldTimeout(request));
+    }
+
+    /** A missing index is created. With one writable shard, items without an id go there. */
+    private boolean isWritable(String name) {
+        ClusterMetadata metadata = metadataAccess.getMetadata();
+        try {
+            IndexMetadata index = Catalog.findWriteIndex(metadata, name);
+            return index == null
+                    || (!index.settings().isWriteBlocked()
+                            && !metadata.getShards(index).stream()
+                                    .allMatch(shard -> ClusterHealth.refusesWrites(metadata, shard)));
+        } catch (StoreException _) {
+            // An alias without a write index.
+            return false;
+        }
     }
 
     /** The other held clients resend a refused request. */
@@ -50,6 +80,7 @@ public record HeldBulkFilter(RequestFilter next) implements RequestFilter {
             Privilege privilege,
             CompletableFuture<Authorizer> attempt,
             long startNanos,
+            Duration earlierWaitTime,
             Duration holdTimeout) {
         return attempt.exceptionallyCompose(failure -> {
             Duration waitTime = RETRY_DELAY.plusNanos(System.nanoTime() - startNanos);
@@ -58,12 +89,12 @@ public record HeldBulkFilter(RequestFilter next) implements RequestFilter {
                     || waitTime.compareTo(holdTimeout) > 0) {
                 return attempt;
             }
-            request.setWaitTime(waitTime);
+            request.setWaitTime(earlierWaitTime.plus(waitTime));
             CompletableFuture<Authorizer> retry = attempt.exceptionallyComposeAsync(
                     _ -> next.authenticate(request, privilege),
                     CompletableFuture.delayedExecutor(
                             RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS, request.getEventLoop()));
-            return retryWhileUnavailable(request, privilege, retry, startNanos, holdTimeout);
+            return retryWhileUnavailable(request, privilege, retry, startNanos, earlierWaitTime, holdTimeout);
         });
     }
 }

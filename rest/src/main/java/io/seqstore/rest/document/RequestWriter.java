@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -223,17 +222,15 @@ final class RequestWriter {
                 }));
     }
 
-    /** A request that pins an index has named it. */
-    private void convertBlockRefusals(WriteItems items, BulkResults results) {
-        if (pinnedIndex == null) {
-            results.findBlockRefusals()
-                    .boxed()
-                    .collect(Collectors.groupingBy(
-                            index -> items.getHeader(index).target()))
-                    .forEach((target, indices) -> results.failItems(
-                            indices.stream().mapToInt(Integer::intValue).toArray(),
-                            RejectionPolicy.convertBlockRefusal(results.getFailure(indices.getFirst()), target)));
-        }
+    /** The {@link PinVerifier} decides on a resend to another index than the write index. */
+    private static void convertBlockRefusals(WriteItems items, BulkResults results) {
+        results.findBlockRefusals()
+                .filter(index -> items.getHeader(index).target().findRedirect() == null)
+                .boxed()
+                .collect(Collectors.groupingBy(index -> items.getHeader(index).target()))
+                .forEach((target, indices) -> results.failItems(
+                        indices.stream().mapToInt(Integer::intValue).toArray(),
+                        RejectionPolicy.convertBlockRefusal(results.getFailure(indices.getFirst()), target)));
     }
 
     /** Each round resolves the targets and selects the shards again. The body stays charged to the request's memory budget. */
@@ -288,6 +285,12 @@ final class RequestWriter {
         // Only requests with equal timeouts are merged.
         long remainingSeconds = Math.ceilDiv(getRemainingHoldTimeout().toMillis(), 1000);
         return Duration.ofSeconds(Math.max(remainingSeconds, resolutionTimeout == null ? timeout.toSeconds() : 0));
+    }
+
+    /** Each round gets a new timeout, because the earlier waits of a held request can have used up that of the request. */
+    private Duration getHeldRoundTimeout() {
+        return Duration.ofMillis(Math.clamp(
+                getRemainingHoldTimeout().toMillis(), WriteService.MIN_TIMEOUT_MILLIS, DEFAULT_TIMEOUT.toMillis()));
     }
 
     private Duration getRemainingHoldTimeout() {
@@ -366,10 +369,7 @@ final class RequestWriter {
                     pinnedIndex != null);
         }
         // The shards need the other half.
-        Duration pipelineTimeout = (holdTimeout.isZero()
-                        ? remainingTimeout
-                        : Collections.min(List.of(remainingTimeout, getRemainingHoldTimeout())))
-                .dividedBy(2);
+        Duration pipelineTimeout = (heldClientType == null ? remainingTimeout : getHeldRoundTimeout()).dividedBy(2);
         return pipelineRunner
                 .processItems(items, pipelineTimeout)
                 .thenCompose(chosenTargets -> chosenTargets.isEmpty()
@@ -391,7 +391,7 @@ final class RequestWriter {
         if (pipelineRunner != null) {
             pipelineRunner.deferLaterWrites(items);
         }
-        boolean isHeld = !holdTimeout.isZero();
+        boolean isHeld = heldClientType != null;
         RequestTrace trace = request.getTrace();
         long startNanos = trace.getElapsedNanos();
         if (trace.getSpanNanos("prepare") == 0) {

@@ -67,7 +67,11 @@ final class WriteScheduler {
                 : isWaiting ? request.getEventLoop() : Runnable::run;
         // The time of a refresh says nothing about the load.
         boolean isSample = request.getParameter("refresh", "false").equals("false");
-        return admission.thenCompose(_ -> CompletableFuture.completedFuture(writer)
+        // The credential can have been revoked during the wait.
+        return admission.thenCompose(_ -> (isWaiting
+                        ? CompletableFuture.completedFuture(request)
+                                .thenComposeAsync(RestRequest::renewAuthorization, request.getEventLoop())
+                        : CompletableFuture.completedFuture(writer))
                 .thenComposeAsync(
                         _ -> {
                             queued.endWait(isWaiting);
@@ -79,12 +83,15 @@ final class WriteScheduler {
 
     private final class QueuedRequest {
         private final RestRequest request;
+        private final boolean hasFixedTimeout;
         private final Duration holdTimeout;
         private final long startNanos = System.nanoTime();
 
         QueuedRequest(RestRequest request, ClientType clientType) {
             this.request = request;
-            holdTimeout = clientType.getHoldTimeout(request);
+            hasFixedTimeout = clientType.hasFixedTimeout();
+            // The write needs the other half. One that ends after the client's timeout is sent, and stored, again.
+            holdTimeout = clientType.getHoldTimeout(request).dividedBy(hasFixedTimeout ? 2 : 1);
         }
 
         void scheduleCheck(AdmissionQueue.Ticket ticket, CompletableFuture<Boolean> admission) {
@@ -112,7 +119,7 @@ final class WriteScheduler {
 
         /** A request that a pause of the process has delayed is refused only if many others wait behind it. */
         void endWait(boolean hasWaitedForAdmission) {
-            if (isAbandoned() || (isExpired(MAX_PARSER_QUEUE_TIME) && workers.hasLongQueue())) {
+            if (isAbandoned() || (isExpired(MAX_PARSER_QUEUE_TIME) && (hasFixedTimeout || workers.hasLongQueue()))) {
                 throw createRefusal();
             }
             if (hasWaitedForAdmission) {

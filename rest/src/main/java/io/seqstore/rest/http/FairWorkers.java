@@ -73,11 +73,7 @@ public final class FairWorkers implements Executor {
 
     /** The body of {@code request} must be complete. */
     public static String findTenant(RestRequest request) {
-        String index = request.getParameter("index");
-        return Tenant.of(
-                        request,
-                        index != null ? index : findFirstIndex(request.getBody().getStart()))
-                .key();
+        return Tenant.of(request, request.findFirstIndex()).key();
     }
 
     /** Returns whether more tasks wait than the threads take in several rounds. */

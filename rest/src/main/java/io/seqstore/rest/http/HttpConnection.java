@@ -269,7 +269,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void receiveContent(ChannelHandlerContext context, HttpExchange current, HttpContent content) {
         if (state == State.READING_BODY) {
             try {
-                long retryDelayMillis = current.tryAppendChunk(content.content());
+                long retryDelayMillis = current.tryAppendChunk(content.content(), content instanceof LastHttpContent);
                 if (retryDelayMillis > 0) {
                     waitForMemory(context, content, retryDelayMillis);
                     return;

@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import io.seqstore.common.StoreException;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -48,6 +47,11 @@ final class HttpExchange {
     private final long contentLengthBytes;
     private RequestResources resources;
     private @Nullable Route route;
+
+    /** Set only for a request that may wait for memory, until its first bytes are part of the body. */
+    private @Nullable BodyPrefix prefix;
+
+    private boolean isClassified;
 
     HttpExchange(HttpServices services, HttpRequest head, Executor eventLoop) {
         this.services = services;
@@ -96,22 +100,38 @@ final class HttpExchange {
     }
 
     /** Returns 0 once {@code chunk} is part of the body, or else the milliseconds after which to offer it again. */
-    long tryAppendChunk(ByteBuf chunk) {
+    long tryAppendChunk(ByteBuf chunk, boolean isLast) {
         RequestBody body = request.getBody();
-        try {
-            if (body.getLength() == 0 && chunk.isReadable()) {
-                body.inspectFirstChunk(chunk);
-                if (request.waitsForMemory()) {
-                    body.holdMemoryInAdvance(chunk.readableBytes());
-                }
+        if (!isClassified && request.hasMemoryWaitPolicy()) {
+            if (prefix == null) {
+                prefix = new BodyPrefix(Objects.requireNonNullElse(findEncoding(), ContentEncoding.IDENTITY));
             }
-            return body.callAtomically(() -> {
-                body.appendChunk(chunk);
-                return 0L;
+            String start = prefix.appendChunk(chunk, isLast);
+            if (start == null) {
+                return 0;
+            }
+            body.setDecodedStart(start);
+            isClassified = true;
+        }
+        // The chunk that completed the prefix is part of it.
+        ByteBuf input = prefix == null ? chunk : prefix.getBytes();
+        try {
+            if (prefix != null && request.waitsForMemory()) {
+                body.holdMemoryInAdvance(input.readableBytes(), request::isFirstIndexWritable);
+            }
+            body.callAtomically(() -> {
+                body.appendChunk(input);
+                return true;
             });
+            prefix = null;
+            return 0;
         } catch (MemoryBudget.ShortageException shortage) {
             return request.planMemoryRetry(shortage);
         }
+    }
+
+    private @Nullable ContentEncoding findEncoding() {
+        return ContentEncoding.parseHeader(head.headers().get(HttpHeaderNames.CONTENT_ENCODING));
     }
 
     /** Runs the handler on the complete request. The result never fails: an error becomes an error response. */
@@ -171,16 +191,12 @@ final class HttpExchange {
     }
 
     private CompletableFuture<RestResponse> decodeAndInvokeHandler(String encoding) {
-        RequestBody.Encoding format = switch (encoding.toLowerCase(Locale.ROOT)) {
-            case "gzip", "x-gzip" -> RequestBody.Encoding.GZIP;
-            case "deflate" -> RequestBody.Encoding.DEFLATE;
-            case "zstd" -> RequestBody.Encoding.ZSTD;
-            case "identity" -> null;
-            default ->
-                throw StoreException.ofIllegalArgument(
-                        "Content-Encoding [" + encoding + "] is not supported; use gzip, deflate or zstd");
-        };
+        ContentEncoding format = findEncoding();
         if (format == null) {
+            throw StoreException.ofIllegalArgument(
+                    "Content-Encoding [" + encoding + "] is not supported; use gzip, deflate or zstd");
+        }
+        if (format == ContentEncoding.IDENTITY) {
             return invokeHandler();
         }
         Supplier<Boolean> decompression = () -> {

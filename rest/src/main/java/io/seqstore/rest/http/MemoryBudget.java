@@ -1,10 +1,13 @@
 package io.seqstore.rest.http;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.seqstore.common.StoreException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +49,7 @@ public final class MemoryBudget {
 
     private final Map<String, Long> usedReserveBytesByOwner = new HashMap<>();
 
-    /** What the requests hold or are expected to need that may wait for the end of an outage. */
-    private long waitingBytes;
-
-    private final Map<String, Long> waitingBytesByTenant = new HashMap<>();
+    private final WaitingShare waitingShare;
 
     /** The request that took {@link #reservedBytes} past the limit, while it stays there. */
     private @Nullable Reservation exceedingReservation;
@@ -58,6 +58,7 @@ public final class MemoryBudget {
     public MemoryBudget(String settingName, long limitBytes) {
         this.settingName = settingName;
         this.limitBytes = limitBytes;
+        waitingShare = new WaitingShare(limitBytes, limitBytes / SMALL_TENANT_DIVISOR);
     }
 
     public synchronized long getReservedBytes() {
@@ -84,11 +85,12 @@ public final class MemoryBudget {
         private long heldBytes;
         private long overheadBytes;
         private long reserveShareBytes;
-        private boolean isWaiting;
-        private long expectedBytes;
 
-        /** This request's part of {@link #waitingBytes}. */
-        private long waitingShareBytes;
+        /** Null unless the request may wait for the end of an outage. */
+        private WaitingShare.@Nullable Claim claim;
+
+        /** Whether the request is in a step that it repeats after a shortage, so that the growth of {@link #claim} can be refused. */
+        private boolean isInRepeatableStep;
 
         private @Nullable String tenant;
         private String owner = "";
@@ -127,6 +129,9 @@ public final class MemoryBudget {
 
         private void acquireBytes(long byteCount, long requiredBytes) {
             synchronized (MemoryBudget.this) {
+                if (claim != null && isInRepeatableStep && !claim.tryGrowTo(heldBytes + byteCount)) {
+                    throw createShortage();
+                }
                 if (reservedBytes + byteCount > limitBytes && mayUseReserve(byteCount)) {
                     addReserveShare(byteCount);
                 } else if (reservedBytes + byteCount > limitBytes) {
@@ -182,7 +187,9 @@ public final class MemoryBudget {
             synchronized (MemoryBudget.this) {
                 heldBytes += byteCount;
                 reservedBytes += byteCount;
-                updateWaitingShare();
+                if (claim != null) {
+                    claim.forceGrowthTo(heldBytes);
+                }
                 addReserveShare(Math.min(0, heldBytes - reserveShareBytes));
                 addTenantBytes(heldBytesByTenant, tenant, byteCount);
                 if (heldBytes > 0) {
@@ -197,47 +204,49 @@ public final class MemoryBudget {
             }
         }
 
-        /** Waiting requests leave half of the limit to the others, but one of any size may wait. */
+        /** Returns whether the request may keep its memory, now that its shards do not take it. */
         boolean tryMarkAsWaiting() {
             synchronized (MemoryBudget.this) {
-                if (!isWaiting && (waitingBytes == 0 || waitingBytes + heldBytes <= limitBytes / 2)) {
-                    isWaiting = true;
-                    updateWaitingShare();
+                WaitingShare.Claim current = claim != null ? claim : tryCreateClaim(heldBytes, () -> false);
+                if (current != null) {
+                    current.markAsStalled();
                 }
-                return isWaiting;
+                return current != null;
             }
         }
 
         /**
-         * Marks a request as waiting before it is read, so that it can be held whatever follows. Beyond half of the limit, a further
-         * quarter serves the tenants that hold little, so that the outage of one index does not stop the others.
+         * Claims what a body of {@code bodyBytes} needs before it is read, so that the request can be held whatever follows.
          *
          * @throws ShortageException if the share of waiting requests is used up
          */
-        void markAsWaitingInAdvance(long bodyBytes) {
+        void markAsWaitingInAdvance(long bodyBytes, BooleanSupplier isWritable) {
             synchronized (MemoryBudget.this) {
-                if (isWaiting) {
-                    return;
-                }
-                long byteCount = BYTES_PER_BODY_BYTE * bodyBytes;
-                long tenantBytes = waitingBytesByTenant.getOrDefault(tenant, 0L);
-                boolean isSmallTenant =
-                        tenantBytes == 0 || tenantBytes + byteCount <= limitBytes / SMALL_TENANT_DIVISOR;
-                if (waitingBytes > 0
-                        && waitingBytes + byteCount > limitBytes / 2 + (isSmallTenant ? limitBytes / 4 : 0)) {
+                if (claim == null && tryCreateClaim(BYTES_PER_BODY_BYTE * bodyBytes, isWritable) == null) {
                     throw createShortage();
                 }
-                isWaiting = true;
-                expectedBytes = byteCount;
-                updateWaitingShare();
             }
         }
 
-        private void updateWaitingShare() {
-            long addedBytes = (isWaiting ? Math.max(heldBytes, expectedBytes) : 0) - waitingShareBytes;
-            waitingShareBytes += addedBytes;
-            waitingBytes += addedBytes;
-            addTenantBytes(waitingBytesByTenant, tenant, addedBytes);
+        /** As {@link #markAsWaitingInAdvance}, for a body that turns out to be larger. Does nothing without a claim. */
+        void raiseExpectedLength(long bodyBytes) {
+            if (claim != null) {
+                synchronized (MemoryBudget.this) {
+                    if (!claim.tryGrowTo(BYTES_PER_BODY_BYTE * bodyBytes)) {
+                        throw createShortage();
+                    }
+                }
+            }
+        }
+
+        private WaitingShare.@Nullable Claim tryCreateClaim(long byteCount, BooleanSupplier isWritable) {
+            WaitingShare.Claim created = waitingShare.createClaim(requireNonNullElse(tenant, ""), isWritable);
+            claim = created.tryGrowTo(byteCount) ? created : null;
+            return claim;
+        }
+
+        void setInRepeatableStep(boolean value) {
+            isInRepeatableStep = value;
         }
 
         /** Returns an action that releases whatever is reserved after this call. */
@@ -251,10 +260,10 @@ public final class MemoryBudget {
         }
 
         void releaseAll() {
-            if (expectedBytes > 0) {
+            if (claim != null) {
                 synchronized (MemoryBudget.this) {
-                    expectedBytes = 0;
-                    updateWaitingShare();
+                    claim.releaseAll();
+                    claim = null;
                 }
             }
             chargeBytes(-heldBytes);

@@ -3,20 +3,16 @@ package io.seqstore.rest.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNullElse;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.column.ByteStrings;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.zip.Inflater;
-import java.util.zip.InflaterInputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,15 +42,6 @@ public final class RequestBody {
 
     private static final int INFLATE_STEP_BYTES = 16 * 1024;
 
-    /** The limit of RFC 9659. The window is native memory, outside the budget. */
-    private static final int MAX_ZSTD_WINDOW_BITS = 23;
-
-    enum Encoding {
-        GZIP,
-        DEFLATE,
-        ZSTD
-    }
-
     private final int maxLengthBytes;
     private MemoryBudget.Reservation reservation;
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
@@ -66,6 +53,9 @@ public final class RequestBody {
     private @Nullable Function<String, Tenant> tenantResolver;
 
     private @Nullable String start;
+
+    /** Whether {@link #start} has the whole first line, and is decompressed. */
+    private boolean hasDecodedStart;
 
     /** @param declaredLengthBytes the Content-Length, or 0 if there is none */
     public RequestBody(MemoryBudget budget, int maxLengthBytes, long declaredLengthBytes) {
@@ -92,7 +82,7 @@ public final class RequestBody {
 
     /** Returns the first bytes of a write, as far as they have arrived, decoded as ISO-8859-1. */
     public String getStart() {
-        return getLength() > 0
+        return getLength() > 0 && !hasDecodedStart
                 ? new String(getArray(), getOffset(), Math.min(getLength(), FairWorkers.MAX_SCANNED_BYTES), ISO_8859_1)
                 : requireNonNullElse(start, "");
     }
@@ -170,21 +160,23 @@ public final class RequestBody {
         }
     }
 
-    /** Notes what the first chunk says about the request, before any memory is reserved for it. */
-    void inspectFirstChunk(ByteBuf chunk) {
-        if (start == null) {
-            int length = Math.min(chunk.readableBytes(), FairWorkers.MAX_SCANNED_BYTES);
-            start = chunk.toString(chunk.readerIndex(), length, ISO_8859_1);
-            if (tenantResolver != null) {
-                reservation.setTenant(tenantResolver.apply(FairWorkers.findFirstIndex(start)));
-            }
+    /** Notes what the first bytes say about the request. Requires that no memory is reserved yet. */
+    void setDecodedStart(String text) {
+        setStart(text);
+        hasDecodedStart = true;
+    }
+
+    private void setStart(String text) {
+        start = text;
+        if (tenantResolver != null) {
+            reservation.setTenant(tenantResolver.apply(FairWorkers.findFirstIndex(text)));
         }
     }
 
     /** Makes {@link #tryHoldMemory} succeed from now on, or throws a {@link MemoryBudget.ShortageException}. */
-    synchronized void holdMemoryInAdvance(int firstChunkBytes) {
+    synchronized void holdMemoryInAdvance(int receivedBytes, BooleanSupplier isWritable) {
         if (!isReleased) {
-            reservation.markAsWaitingInAdvance(Math.max(declaredLengthBytes, firstChunkBytes));
+            reservation.markAsWaitingInAdvance(Math.max(declaredLengthBytes, receivedBytes), isWritable);
         }
     }
 
@@ -193,6 +185,7 @@ public final class RequestBody {
         Runnable rollback;
         synchronized (this) {
             rollback = reservation.createRollback();
+            reservation.setInRepeatableStep(true);
         }
         try {
             return step.get();
@@ -203,6 +196,10 @@ public final class RequestBody {
                 }
             }
             throw shortage;
+        } finally {
+            synchronized (this) {
+                reservation.setInRepeatableStep(false);
+            }
         }
     }
 
@@ -210,7 +207,10 @@ public final class RequestBody {
         if (chunk.isReadable()) {
             long requiredBytes = (long) getLength() + chunk.readableBytes();
             checkLength(requiredBytes);
-            inspectFirstChunk(chunk);
+            if (start == null) {
+                int length = Math.min(chunk.readableBytes(), FairWorkers.MAX_SCANNED_BYTES);
+                setStart(chunk.toString(chunk.readerIndex(), length, ISO_8859_1));
+            }
             ensureCapacity(requiredBytes);
             buffer.writeBytes(chunk);
         }
@@ -243,34 +243,22 @@ public final class RequestBody {
     }
 
     /** Replaces the body with its decompressed form, which is subject to the same length limit. A shortage of memory leaves it compressed. */
-    void decompress(Encoding encoding) {
+    void decompress(ContentEncoding encoding) {
         ByteBuf compressed = buffer;
         int compressedCapacityBytes = compressed.capacity();
         buffer = Unpooled.EMPTY_BUFFER;
         // The gzip trailer holds the decompressed length. It is only a hint for the first allocation.
-        long expectedBytes = encoding == Encoding.GZIP && compressed.writerIndex() > 4
+        long expectedBytes = encoding == ContentEncoding.GZIP && compressed.writerIndex() > 4
                 ? compressed.getUnsignedIntLE(compressed.writerIndex() - 4)
                 : INFLATE_STEP_BYTES;
         declaredLengthBytes = 0;
-        try (InputStream source = new ByteBufInputStream(compressed.duplicate());
-                InputStream input = switch (encoding) {
-                    // The JDK's decoder treats an invalid header after a member as the end of the input.
-                    case GZIP -> new GzipCompressorInputStream(source, /* decompressConcatenated= */ true);
-                    case DEFLATE ->
-                        new InflaterInputStream(source, new Inflater(/* nowrap= */ !hasZlibHeader(compressed))) {
-                            @Override
-                            public void close() throws IOException {
-                                int trailingBytes = inf.finished() ? inf.getRemaining() + in.available() : 0;
-                                inf.end();
-                                if (trailingBytes > 0) {
-                                    throw new IOException(trailingBytes + " bytes follow the deflate stream");
-                                }
-                            }
-                        };
-                    case ZSTD -> new ZstdInputStreamNoFinalizer(source).setLongMax(MAX_ZSTD_WINDOW_BITS);
-                }) {
-            ensureCapacity(Math.min(
-                    maxLengthBytes, Math.min(expectedBytes, (long) MAX_CAPACITY_FACTOR * compressed.writerIndex())));
+        try (InputStream input = encoding.openStream(compressed)) {
+            long initialBytes = Math.min(
+                    maxLengthBytes, Math.min(expectedBytes, (long) MAX_CAPACITY_FACTOR * compressed.writerIndex()));
+            synchronized (this) {
+                reservation.raiseExpectedLength(initialBytes);
+            }
+            ensureCapacity(initialBytes);
             // The buffer grows only for a byte that exists.
             for (int nextByte = input.read(); nextByte >= 0; nextByte = input.read()) {
                 checkLength(getLength() + 1L);
@@ -288,11 +276,6 @@ public final class RequestBody {
         }
         chargeMemory(-compressedCapacityBytes);
         reserveOverhead(-computePaddingBytes(compressedCapacityBytes));
-    }
-
-    /** HTTP's {@code deflate} is the zlib format (RFC 1950), but some clients send only the raw stream within it. */
-    private static boolean hasZlibHeader(ByteBuf body) {
-        return body.writerIndex() >= 2 && (body.getByte(0) & 0x0F) == 8 && body.getUnsignedShort(0) % 31 == 0;
     }
 
     /** Sets an idempotent action that runs once the response has been written, has failed, or is among the {@link UnsentResponses}. */

@@ -57,7 +57,8 @@ public final class RestRequest {
     private Privilege privilege = Privilege.ADMIN;
     private volatile Duration waitTime = Duration.ZERO;
     private volatile @Nullable Integer interimStatus;
-    private volatile Function<RestRequest, Duration> memoryWaitPolicy = _ -> Duration.ZERO;
+    private volatile @Nullable Function<RestRequest, Duration> memoryWaitPolicy;
+    private volatile Predicate<String> isIndexWritable = _ -> true;
     private int memoryRetryCount;
     private RequestFilter filter = RequestFilter.ALLOW_ALL;
     private Authorizer authorizer = (requiredPrivilege, indexName) -> false;
@@ -170,8 +171,28 @@ public final class RestRequest {
         memoryWaitPolicy = policy;
     }
 
+    boolean hasMemoryWaitPolicy() {
+        return memoryWaitPolicy != null;
+    }
+
     boolean waitsForMemory() {
-        return memoryWaitPolicy.apply(this).isPositive();
+        Function<RestRequest, Duration> policy = memoryWaitPolicy;
+        return policy != null && policy.apply(this).isPositive();
+    }
+
+    /** @param check tells whether an index, alias or data stream accepts writes now; it must not block */
+    public void setWritabilityCheck(Predicate<String> check) {
+        isIndexWritable = check;
+    }
+
+    boolean isFirstIndexWritable() {
+        return isIndexWritable.test(findFirstIndex());
+    }
+
+    /** Returns the index in the path, or else the first one in the body, or else the empty string. */
+    String findFirstIndex() {
+        String index = getParameter("index");
+        return index != null ? index : FairWorkers.findFirstIndex(body.getStart());
     }
 
     /** Returns the time until the next attempt to reserve memory, and counts it as waited. Throws {@code shortage} if there is none. */
@@ -186,7 +207,7 @@ public final class RestRequest {
 
     /**
      * Runs {@code step} now. If the request {@link #setMemoryWaitPolicy waits for memory}, it is repeated on {@code executor} while that is
-     * short, so it must have no other effect before its last reservation.
+     * short, so it must have no other effect before its last reservation. A revocation ends the wait.
      */
     public <T> CompletableFuture<T> callWithMemory(Supplier<T> step, Executor executor) {
         CompletableFuture<T> result = new CompletableFuture<>();
@@ -199,8 +220,15 @@ public final class RestRequest {
             try {
                 result.complete(body.callAtomically(step));
             } catch (MemoryBudget.ShortageException shortage) {
-                CompletableFuture.delayedExecutor(planMemoryRetry(shortage), TimeUnit.MILLISECONDS, executor)
-                        .execute(() -> attemptWithMemory(step, executor, result));
+                Executor delayed =
+                        CompletableFuture.delayedExecutor(planMemoryRetry(shortage), TimeUnit.MILLISECONDS, eventLoop);
+                var _ = CompletableFuture.completedFuture(this)
+                        .thenComposeAsync(RestRequest::renewAuthorization, delayed)
+                        .thenRunAsync(() -> attemptWithMemory(step, executor, result), executor)
+                        .exceptionally(failure -> {
+                            result.completeExceptionally(failure);
+                            return null;
+                        });
             }
         } catch (Throwable failure) {
             result.completeExceptionally(failure);

@@ -45,6 +45,8 @@ class HttpServerTest {
 
     private final CompletableFuture<Boolean> memoryRetry = new CompletableFuture<>();
 
+    private volatile boolean isRevoked;
+
     private void startServer(Map<String, String> settings) throws IOException {
         Router router = new Router();
         router.addRoute(Privilege.READ, "GET", "/{index}/_doc/{id}")
@@ -87,7 +89,7 @@ class HttpServerTest {
                     return Duration.ofHours(1);
                 });
             }
-            if (privilege == Privilege.CLUSTER_ADMIN) {
+            if (privilege == Privilege.CLUSTER_ADMIN || isRevoked) {
                 throw new StoreException(401, "security_exception", "missing credential");
             }
             return request.getHeader("X-Unprivileged") == null ? Authorizer.ALLOW_ALL : (_, _) -> false;
@@ -227,6 +229,22 @@ class HttpServerTest {
         delayedResponse.complete(RestResponse.ofAcknowledged());
 
         assertThat(readResponse(waiting)).contains(" 200 ").endsWith("\r\n" + text);
+    }
+
+    @Test
+    void aRevocationEndsTheWaitForTheMemoryOfDecompression() throws Exception {
+        startServer(Map.of("http.max_in_flight_bytes", "100kb"));
+        writeRequest(openSocket(), "POST /_delayed", new byte[80_000], JSON_HEADER);
+        delayedRequest.get(30, TimeUnit.SECONDS);
+        Socket waiting = openSocket();
+        byte[] body = compressText("0123456789".repeat(4_000));
+        writeRequest(waiting, "POST /_text", body, JSON_HEADER, "X-Wait: true", "Content-Encoding: gzip");
+        memoryRetry.get(30, TimeUnit.SECONDS);
+
+        isRevoked = true;
+
+        waiting.setSoTimeout(30_000);
+        assertThat(readResponse(waiting)).contains(" 401 ");
     }
 
     @Test

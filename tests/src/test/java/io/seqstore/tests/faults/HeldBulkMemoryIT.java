@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -16,8 +17,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Held bulks leave half of the request memory to other clients. */
 class HeldBulkMemoryIT {
@@ -93,17 +97,86 @@ class HeldBulkMemoryIT {
                     uploads.add(startIncompleteRequest(cluster.getNode("node-1").httpPort()));
                     return false;
                 });
+                // It exceeds whatever the probing bulks and a refused upload have released since.
+                String largeBulk = bulk.repeat(6);
                 response = CompletableFuture.supplyAsync(
-                        () -> javaClient.post("/logs/_bulk", bulk), Thread::startVirtualThread);
-                response.thenApply(_ -> true)
-                        .completeOnTimeout(false, 2, TimeUnit.SECONDS)
-                        .join();
+                        () -> javaClient.post("/logs/_bulk", largeBulk), Thread::startVirtualThread);
+                assertThat(client.post("/logs/_bulk", largeBulk).status()).isEqualTo(429);
+                assertThat(response.thenApply(_ -> true)
+                                .completeOnTimeout(false, 2, TimeUnit.SECONDS)
+                                .join())
+                        .as("the bulk is answered while the memory is full")
+                        .isFalse();
             } finally {
                 IOUtils.close(uploads);
             }
 
             assertThat(response.join().text()).contains("\"errors\":false");
         }
+    }
+
+    /** Each bulk shrinks to under 1 KB. winston is recognized by its action line, which is compressed too. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "es=8.19.0,jv=25,hl=2,t=8.19.0|{\"index\":{\"_index\":\"%s\"}}",
+                "es=8.15.0,js=20.0.0|{\"index\":{\"_index\":\"%s\"},\"attempts\":0}"
+            })
+    void compressedBulksOfManyRedIndicesObstructNoOtherIndex(String clientMetadata, String actionLine)
+            throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withSetting("http.max_in_flight_bytes", "8mb")
+                .start()) {
+            JsonClient client = cluster.getClient();
+            JsonClient otherClient = client.withHeader("Content-Encoding", "gzip");
+            JsonClient heldClient = otherClient.withHeader("x-elastic-client-meta", clientMetadata);
+            client.put("/healthy", null).requireSuccess();
+            List<CompletableFuture<JsonResponse>> responses = new ArrayList<>();
+            for (int number = 0; number < BULK_COUNT; number++) {
+                // One node has fewer copies than such an index needs.
+                client.put(
+                                "/red-" + number + "?wait_for_active_shards=0",
+                                Map.of("settings", Map.of("number_of_shards", 1, "number_of_replicas", 2)))
+                        .requireSuccess();
+            }
+            for (int number = 0; number < BULK_COUNT; number++) {
+                byte[] body = compressBulk(actionLine.formatted("red-" + number));
+                responses.add(CompletableFuture.supplyAsync(
+                        () -> heldClient.post("/_bulk", body), Thread::startVirtualThread));
+            }
+            waitUntil(
+                    "a held bulk has been resent",
+                    () ->
+                            client
+                                    .get("/_tasks?actions=*bulk*")
+                                    .requireSuccess()
+                                    .findValues("running_time_in_nanos")
+                                    .stream()
+                                    .anyMatch(nanos -> nanos.asLong() > TimeUnit.SECONDS.toNanos(2)));
+
+            byte[] healthyBody = compressBulk(actionLine.formatted("healthy"));
+            assertThat(otherClient.post("/_bulk", healthyBody).text()).contains("\"errors\":false");
+            assertThat(heldClient.post("/_bulk", healthyBody).text()).contains("\"errors\":false");
+            assertThat(responses).noneMatch(CompletableFuture::isDone);
+            client.put("/red-*/_settings", Map.of("number_of_replicas", 0)).requireSuccess();
+
+            assertThat(responses).allMatch(response -> response.join().text().contains("\"errors\":false"));
+            client.post("/red-*/_refresh").requireSuccess();
+            assertThat(client.get("/red-*/_count")
+                            .requireSuccess()
+                            .path("count")
+                            .asInt())
+                    .isEqualTo(BULK_COUNT);
+        }
+    }
+
+    private static byte[] compressBulk(String actionLine) throws IOException {
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
+            output.write((actionLine + BULK.substring(BULK.indexOf('\n'))).getBytes(UTF_8));
+        }
+        return compressed.toByteArray();
     }
 
     private static Socket startIncompleteRequest(int port) {

@@ -271,6 +271,39 @@ class IngestPipelineIT {
                 .containsExactly("400");
     }
 
+    /** winston's {@code timeout} does not bound its hold, and a wait for memory or for admission can use it up. */
+    @Test
+    void passesAHeldBulkWithoutRemainingTimeoutThroughItsPipeline() {
+        putPipeline("after-wait", "{'set':{'field':'a','value':1}}").requireSuccess();
+
+        JsonNode response = client.withHeader("x-elastic-client-meta", "es=8.15.0,js=20.0.0")
+                .post(
+                        "/after-wait/_bulk?pipeline=after-wait&timeout=0s",
+                        convertQuotes("{'index':{},'attempts':0}\n{}\n".repeat(1000)))
+                .requireSuccess();
+
+        assertThat(response.findValuesAsText("status")).hasSize(1000).containsOnly("201");
+    }
+
+    /** Each repetition of the group takes frames of the thread's stack. Release 0.4.0 matched about 12 KB of such lines. */
+    @Test
+    void matchesARepeatedGroupOfAScriptAgainstManyLines() {
+        client.put(
+                        "/_ingest/pipeline/many-lines",
+                        Map.of(
+                                "processors",
+                                List.of(Map.of("script", Map.of("source", "ctx.isMatch = ctx.text ==~ /(?:.*\\n)*/")))))
+                .requireSuccess();
+        Map<String, String> document = Map.of("text", "line\n".repeat(3_000));
+
+        client.put("/many-lines/_doc/1?pipeline=many-lines", document).requireSuccess();
+        JsonResponse simulation = client.post(
+                "/_ingest/pipeline/many-lines/_simulate", Map.of("docs", List.of(Map.of("_source", document))));
+
+        assertThat(client.get("/many-lines/_source/1").text()).contains("\"isMatch\":true");
+        assertThat(simulation.text()).contains("\"isMatch\":true");
+    }
+
     /** 32 times the size exceeds {@code http.max_in_flight_bytes}. */
     @Test
     void appliesALargeUpdate() {

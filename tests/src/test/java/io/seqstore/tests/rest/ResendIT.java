@@ -90,6 +90,20 @@ class ResendIT extends SharedCluster {
         assertThat(first.countDocuments(index)).isEqualTo(STORED_COUNT);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"stream-write_index", "stream-resend_index", "alias-write_index", "alias-resend_index"})
+    void defersTheItemsOfABlockedWriteIndexUntilItsRollover(String target) {
+        String index = createTarget(target, "copy");
+        String pinParameter = target.substring(target.indexOf('-') + 1) + "=" + index;
+        String items = formatItems("create", 1, "line");
+        first.sendRequest("PUT /" + index + "/_block/write");
+
+        first.checkError("POST /" + target + "/_bulk?" + pinParameter + " " + items, 429, "blocked");
+
+        first.sendRequest("POST /" + target + "/_rollover");
+        assertThat(sendBulk(target, pinParameter, items)).containsExactly(ABSENT);
+    }
+
     @Test
     void comparesTheSourceOfAnOverwrite() {
         String index = createTarget("alias-overwrite", "copy");

@@ -18,6 +18,14 @@ import java.util.function.Predicate;
 
 /** {@code _has_privileges}. A pattern is allowed if one pattern of a role covers it. */
 final class PrivilegeCheck {
+    /** Omits {@code DELETE_DOC}, since {@code _delete_by_query} needs it on every index of an alias. */
+    private static final Set<Privilege> DOCUMENT_WRITES = Set.of(
+            Privilege.WRITE,
+            Privilege.CREATE_DOC,
+            Privilege.OVERWRITE_DOC,
+            Privilege.UPDATE_DOC,
+            Privilege.CREATE_DATA_STREAM);
+
     private PrivilegeCheck() {}
 
     static RestResponse checkPrivileges(Caller caller, RestRequest request, ClusterMetadata metadata) {
@@ -47,11 +55,13 @@ final class PrivilegeCheck {
                                 .mapToLong(name -> 128 + 4L * name.length())
                                 .sum());
                 List<String> resources = IndexResources.listResources(metadata, pattern);
+                List<String> writeResources = IndexResources.listWriteResources(metadata, pattern);
                 hasAll &= addResults(
                         indices.withObjectProperty(pattern),
                         names,
                         PrivilegeNames.INDEX,
-                        privilege -> resources.stream().allMatch(resource -> caller.isAllowed(privilege, resource)));
+                        privilege -> (DOCUMENT_WRITES.contains(privilege) ? writeResources : resources)
+                                .stream().allMatch(resource -> caller.isAllowed(privilege, resource)));
             }
         }
         response.put("has_all_requested", hasAll).putObject("application");

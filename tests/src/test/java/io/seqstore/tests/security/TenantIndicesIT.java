@@ -44,6 +44,20 @@ class TenantIndicesIT {
     }
 
     @Test
+    void reportsAWriteThroughAnAliasByItsWriteIndex() {
+        RestChecker tenant = node.createTenant("appender", "appended*", "'create_doc','read'");
+        admin.sendRequest("PUT /earlier-member {'aliases':{'appended':{}}}");
+        admin.sendRequest("PUT /appended-1 {'aliases':{'appended':{'is_write_index':true}}}");
+
+        tenant.checkStatus("POST /appended/_doc {}", 201);
+        tenant.checkStatus("GET /appended/_count", 403);
+        tenant.checkResponse(
+                "POST /_security/user/_has_privileges {'index':[{'names':['appended'],'privileges':['create_doc','read']}]}",
+                200,
+                "{'index':{'appended':{'create_doc':true,'read':false}}}");
+    }
+
+    @Test
     void takesASnapshotOfTheLongestSettingName() {
         RestChecker tenant = node.createTenant("configurer", "configured-*", "'manage'");
         String settings = "{'settings':{'codec.%s':'value'}}";

@@ -28,6 +28,13 @@ public final class IndexResources {
         return List.of(IndexNames.getResourceName(name));
     }
 
+    /** As {@link #listResources}, for a write of documents, which needs only the write index of an alias. */
+    public static List<String> listWriteResources(ClusterMetadata metadata, String name) {
+        IndexGroup group = IndexGroup.ENTRIES.findValue(metadata, name);
+        IndexGroup.Member member = group == null || group.isDataStream() ? null : group.findWriteMember();
+        return listResources(metadata, member == null ? name : member.indexName());
+    }
+
     /** The end of the literal prefix can be a part of the date and generation that follow the name of the data stream. */
     private static String toStreamPattern(String backingPattern) {
         int startIndex = IndexNames.BACKING_INDEX_PREFIX.length();

@@ -6,7 +6,7 @@
 
 **Fix.** `ZoneNames` has the offsets of each abbreviation, for mappings, queries, pipelines and ES|QL. Without a write time it takes the most common meaning. With one, which `@timestamp` has in the index and in the `date` processor, it takes the meaning
 within 15 minutes of the write, or else the most common one that is not over 3 hours ahead. A `@timestamp` is [marked](open-12-timestamps-without-a-single-reading.md) unless the write confirms the common meaning.
-An abbreviation outside the table counts only if it is a name of the region that java.time chose.
+An abbreviation outside the table counted only if it was a name of the region that java.time chose, which [zones-2](zones-2-zone-names-refused.md) undid.
 
 **Rejected.** The nearest meaning: a line from Chicago that is over 30 minutes late would be taken for one from Havana. Marking every PST: each search of a Californian stream would warn all winter.
 

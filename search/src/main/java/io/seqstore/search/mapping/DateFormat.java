@@ -32,7 +32,6 @@ import java.util.IllformedLocaleException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.TimeZone;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -393,8 +392,8 @@ public final class DateFormat {
                     : ZonedDateTime.of(date, time, effectiveZone).toInstant();
         }
 
-        /** The letter {@code z} also accepts the id of a zone. {@code parsedZone} counts only if the text has its id or its own name. */
-        private @Nullable ZoneId resolveAbbreviation(
+        /** The letter {@code z} also accepts the id of a zone, and names of regions such as ET. Those mean {@code parsedZone}. */
+        private static @Nullable ZoneId resolveAbbreviation(
                 String text, ZoneId parsedZone, LocalDateTime time, ZoneNames zoneNames) {
             if (!ZoneNames.isKnown(parsedZone.getId()) && text.contains(parsedZone.getId())) {
                 return parsedZone;
@@ -405,12 +404,7 @@ public final class DateFormat {
                     return zoneNames.findOffset(word.group(), time);
                 }
             }
-            TimeZone region = TimeZone.getTimeZone(parsedZone);
-            return text.contains(parsedZone.getId())
-                            || text.contains(region.getDisplayName(false, TimeZone.SHORT, parser.getLocale()))
-                            || text.contains(region.getDisplayName(true, TimeZone.SHORT, parser.getLocale()))
-                    ? parsedZone
-                    : null;
+            return parsedZone;
         }
 
         @Override

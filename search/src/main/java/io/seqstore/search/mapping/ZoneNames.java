@@ -39,7 +39,7 @@ public final class ZoneNames {
             MSK +03, TRT +03, IST +0530 +02 +01, IDT +03, WAT +01, CAT +02, SAST +02, EAT +03, PKT +05, ICT +07, WIB +07, WITA +08, WIT +09
             HKT +08, SGT +08, MYT +08, PHT +08, JST +09, KST +09, AWST +08, ACST +0930, ACDT +1030, AEST +10, AEDT +11, NZST +12, NZDT +13
             HST -10, HDT -09, AKST -09, AKDT -08, PST -08 +08, PDT -07, MST -07, MDT -06, CST -06 +08 -05, CDT -05 -04, EST -05, EDT -04
-            AST -04 +03, ADT -03, NST -0330, NDT -0230, BRT -03, ART -03""".split(", |\n"))
+            AST -04 +03, ADT -03, NST -0330, NDT -0230, BRT -03, ART -03, HAST -10, HADT -09""".split(", |\n"))
             .map(entry -> List.of(entry.split(" ")))
             .collect(Collectors.toUnmodifiableMap(
                     List::getFirst,

@@ -154,6 +154,61 @@ class TimestampFieldTest extends LocalSearchTestBase {
                 .contains("estimate");
     }
 
+    /** Each value is repeated, so that its columns could be converted as a whole. */
+    @ParameterizedTest
+    @CsvSource({
+        "false,false,1000",
+        "true,false,1000",
+        "false,true,1000",
+        "true,true,1000",
+        "false,false,0",
+        "true,false,0"
+    })
+    void givesAValueOfAnyTypeTheTimeOfItsWrite(boolean hasColumns, boolean isExplicit, int fieldLimit)
+            throws IOException {
+        List<String> values = List.of(
+                "{'$date':'soon','source':'db'}",
+                "{'$date':{'$numberLong':'7'}}",
+                "{}",
+                "[{'a':1},{'a':2}]",
+                "{'a':null}",
+                "{'a':[]}",
+                "true",
+                "''",
+                "'soon'",
+                "[['soon']]",
+                "1e999",
+                "-99999999999999999999");
+        for (String value : values) {
+            TestIndex shard = addShard();
+            shard.getHistory().addMapping(Mapping.parse(isExplicit ? DATA_STREAM_MAPPING.replace('\'', '"') : "{}"));
+            shard.getHistory().setColumns(hasColumns);
+            shard.getHistory().setFieldLimit(fieldLimit);
+            for (int second = 0; second < 9; second++) {
+                shard.getHistory().setWriteTime(1_799_143_200_000L + 1000 * second);
+                shard.index("id-" + second, ("{'@timestamp':" + value + "}").replace('\'', '"'));
+            }
+            long documentCount = 9L * (values.indexOf(value) + 1);
+
+            for (String query : List.of(DAY, "{'term':{'_ignored':'@timestamp'}}")) {
+                assertThat(runSearch("{'query':" + query + "}").getTotalHits())
+                        .as(value + query)
+                        .isEqualTo(documentCount);
+            }
+        }
+        if (fieldLimit > 0) {
+            assertThat(runAggregation(ALL, "{'value_count':{'field':'@timestamp'}}")
+                            .get("value")
+                            .asInt())
+                    .isEqualTo(9 * values.size());
+        }
+        assertThat(runSearch("{'query':{'term':{'@timestamp':'2027-01-05T10:00:08.000Z'}}}")
+                        .getTotalHits())
+                .isEqualTo(values.size());
+        assertThat(runSearch("{'query':{'match':{'@timestamp.source':'db'}}}").getTotalHits())
+                .isEqualTo(isExplicit ? 0 : 9);
+    }
+
     @Test
     void takesTheWriteTimeFromAGeneratedIdThatARestoreRepeats() throws IOException {
         RequestId firstWrite = RequestId.generate(1_799_143_201_000L, new Random(1), 0, 1);

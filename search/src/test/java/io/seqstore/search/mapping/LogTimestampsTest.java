@@ -2,8 +2,14 @@ package io.seqstore.search.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.text.DateFormatSymbols;
+import java.text.ParsePosition;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -114,6 +120,11 @@ class LogTimestampsTest {
         "2026-07-25 12:00 CST, 18:00",
         "2026-11-01 01:30 PST, 09:30",
         "2026-11-01 01:30 PDT, 08:30",
+        "2026-07-25 12:00 HAST, 22:00",
+        "2026-07-25 12:00 HADT, 21:00",
+        "2026-07-25 12:00 ET, 16:00",
+        "2026-01-25 12:00 ET, 17:00",
+        "2026-07-25 12:00 +00:00, 12:00",
         "2026-07-25 12:00 UTC, 12:00",
         "2026-07-25 12:00 Z, 12:00",
         "2026-07-25 12:00 GMT+02:00, 10:00",
@@ -124,6 +135,28 @@ class LogTimestampsTest {
     void readsTheZoneAbbreviationOfAPatternAsAnOffset(String text, String expectedTime) {
         assertThat(DateFormat.forPattern("yyyy-MM-dd HH:mm z").parse(text, ZoneOffset.UTC, false))
                 .isEqualTo(text.substring(0, 10) + "T" + expectedTime + ":00Z");
+    }
+
+    /** Release 0.4.0 accepted whatever java.time does. */
+    @ParameterizedTest
+    @ValueSource(strings = {"en-LI", "en", "en-GB", "en-AU", "de", "fr", "pt-BR"})
+    void acceptsEveryZoneNameOfTheLocale(String languageTag) {
+        Locale locale = Locale.forLanguageTag(languageTag);
+        DateTimeFormatter formatter = DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm z", locale);
+        DateFormat format = DateFormat.forPattern("yyyy-MM-dd HH:mm z", locale);
+        List<String> texts = Arrays.stream(DateFormatSymbols.getInstance(locale).getZoneStrings())
+                .flatMap(Arrays::stream)
+                .distinct()
+                .map(name -> "2027-01-05 12:00 " + name)
+                .filter(text -> {
+                    ParsePosition position = new ParsePosition(0);
+                    return formatter.parseUnresolved(text, position) != null && position.getIndex() == text.length();
+                })
+                .toList();
+
+        assertThat(texts).hasSizeGreaterThan(500);
+        assertThat(texts.stream().filter(text -> format.tryParse(text, ZoneOffset.UTC, false) == null))
+                .isEmpty();
     }
 
     @Test

@@ -32,6 +32,7 @@ final class PathNode {
 
     final String path;
     final boolean hasBlankName;
+    final boolean isTimestamp;
 
     /** The path of the object that has the member, whose name can contain dots. */
     final String objectPath;
@@ -90,6 +91,7 @@ final class PathNode {
         this.path = path;
         this.hasPlainPath = hasPlainPath;
         hasBlankName = name.isBlank();
+        isTimestamp = path.equals(FieldMapping.TIMESTAMP_NAME);
         byte[] escapedName = JsonStringEncoder.getInstance().quoteAsUTF8(name);
         key = ByteBuffer.allocate(escapedName.length + 3)
                 .put((byte) '"')

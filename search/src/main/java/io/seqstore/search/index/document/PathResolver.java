@@ -132,6 +132,9 @@ final class PathResolver {
             addContainer(node.path);
             resolveRole(node);
         }
+        if (node.isTimestamp) {
+            values.indexTimestampObject(node);
+        }
     }
 
     private void assignRole(PathNode node) {

@@ -78,6 +78,12 @@ final class PathWalker {
         return false;
     }
 
+    /** Returns whether the path of the last {@link #enterValue} is that of {@code @timestamp} or below it. */
+    boolean isWithinTimestamp() {
+        PathNode member = openCount > 1 ? openNodes[1] : null;
+        return member != null && member.isTimestamp;
+    }
+
     /** Returns whether values at the path of the last {@link #enterValue} have no effect at all. */
     boolean isSkipping() {
         int depth = openCount - 1;

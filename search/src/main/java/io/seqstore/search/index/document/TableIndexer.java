@@ -221,6 +221,10 @@ final class TableIndexer {
 
     private @Nullable BoundColumn bindColumn(int column, int valueIndex, @Nullable PathNode node) {
         TokenKind kind = schema.getKind(column);
+        // Each row with an object as its timestamp needs an estimate of its own.
+        if (walker.isWithinTimestamp() && (node == null || !node.isTimestamp || kind == TokenKind.EMPTY_OBJECT)) {
+            return null;
+        }
         if (walker.isSkipping() || (node != null && hasNoEffect(kind, node))) {
             return BoundColumn.SKIPPED;
         }

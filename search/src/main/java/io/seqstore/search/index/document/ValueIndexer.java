@@ -27,6 +27,9 @@ final class ValueIndexer {
     private static final long VALUE_BYTES_PER_SOURCE_BYTE = 6;
     private static final int EXTRA_VALUE_BYTES = 1 << 20;
 
+    /** Stands for an object at {@code @timestamp}. No date format reads it. */
+    private static final String OBJECT_TEXT = "{}";
+
     /** How one type of value is indexed at a dynamic path whose own type cannot hold it. */
     record Fallback(@Nullable ValueEncoder encoder, boolean untyped, boolean isSiblingPastLimit) {
         long estimateExcessBytes() {
@@ -46,6 +49,7 @@ final class ValueIndexer {
 
     private @Nullable PathNode lastKeyedNode;
     private int ignoredReportCount;
+    private boolean hasTimestampObject;
     private long remainingValueBytes;
 
     /** Null once {@link #remainingValueBytes} includes the part that depends on it. Few documents need that part. */
@@ -80,6 +84,7 @@ final class ValueIndexer {
         lastKeyedNode = null;
         lastUndecidedObject = null;
         ignoredReportCount = 0;
+        hasTimestampObject = false;
         remainingValueBytes = EXTRA_VALUE_BYTES;
         this.sourceLength = sourceLength;
     }
@@ -132,9 +137,6 @@ final class ValueIndexer {
                         field,
                         node.role == Role.FLATTENED_KEY ? keyedSink : sink,
                         node.role == Role.EXPLICIT ? Coercion.EXPLICIT : Coercion.DYNAMIC);
-        if (estimatesValuesOf(node.encoder)) {
-            node.encoder.setZoneNames(ZoneNames.UNAMBIGUOUS);
-        }
         node.copyTargets = field.getCopyTargets().toArray(String[]::new);
     }
 
@@ -185,11 +187,7 @@ final class ValueIndexer {
                 || value.type == ScalarType.NULL) {
             return;
         }
-        if (encoder == null
-                || !estimatesValuesOf(encoder)
-                || !encoder.encodeEstimate(
-                        value,
-                        Instant.ofEpochMilli(Objects.requireNonNull(writeTimes).getAsLong()))) {
+        if (!indexEstimate(node, value)) {
             reportIgnored(node.path);
         }
         if (encoder != null) {
@@ -197,6 +195,33 @@ final class ValueIndexer {
         } else {
             indexIgnoredUntypedValue(node, value);
         }
+    }
+
+    /** Indexes the most likely time if {@code node} is the timestamp. Returns whether {@code value} is then as good as read. */
+    private boolean indexEstimate(PathNode node, JsonScalar value) {
+        Fallback untyped = node.encoder == null ? node.fallbacks.get(ValueType.STRING) : null;
+        ValueEncoder encoder = untyped == null ? node.encoder : untyped.encoder;
+        return encoder != null
+                && estimatesValuesOf(encoder)
+                && encoder.encodeEstimate(
+                        value,
+                        Instant.ofEpochMilli(Objects.requireNonNull(writeTimes).getAsLong()));
+    }
+
+    /** Gives the document the time of its write, once for all objects at {@code node}. The caller reports an object that a mapping refuses. */
+    void indexTimestampObject(PathNode node) {
+        if (writeTimes == null || hasTimestampObject) {
+            return;
+        }
+        hasTimestampObject = true;
+        JsonScalar value = JsonScalar.ofString(OBJECT_TEXT);
+        if (node.role == Role.DYNAMIC) {
+            if (node.encoder == null && !assignDynamicType(node, value)) {
+                indexAsType(node, ValueType.STRING, value);
+            }
+            reportIgnored(node.path);
+        }
+        indexEstimate(node, value);
     }
 
     /** As at a typed path, the multi-fields and copy_to targets receive a value that their field refuses. */
@@ -323,10 +348,12 @@ final class ValueIndexer {
                 : new Fallback(null, false, false);
     }
 
-    private static ValueEncoder createEncoder(
-            PathNode node, FieldMapping field, DocumentSink target, Coercion coercion) {
+    private ValueEncoder createEncoder(PathNode node, FieldMapping field, DocumentSink target, Coercion coercion) {
         ValueEncoder encoder = new ValueEncoder(field, node.hiddenByNesting ? null : target, coercion);
         encoder.declareSourcePath(target, node.hasPlainPath && !node.hasUnindexedSpelling ? node.path : null);
+        if (estimatesValuesOf(encoder)) {
+            encoder.setZoneNames(ZoneNames.UNAMBIGUOUS);
+        }
         return encoder;
     }
 

@@ -185,7 +185,7 @@ class TimestampFieldTest extends LocalSearchTestBase {
             shard.getHistory().setColumns(hasColumns);
             shard.getHistory().setFieldLimit(fieldLimit);
             for (int second = 0; second < 9; second++) {
-                shard.getHistory().setWriteTime(1_799_143_200_000L + 1000 * second);
+                shard.getHistory().setWriteTime(1_799_143_200_000L + 1000L * second);
                 shard.index("id-" + second, ("{'@timestamp':" + value + "}").replace('\'', '"'));
             }
             long documentCount = 9L * (values.indexOf(value) + 1);

@@ -10,6 +10,11 @@ public interface FaultInjector {
         return false;
     }
 
+    /** The result must not change while the process runs. */
+    default boolean allowsShortcuts() {
+        return true;
+    }
+
     /** Returns the offset that is added to the wall clock. */
     default long getClockOffsetMillis() {
         return 0;

@@ -23,6 +23,11 @@ public final class FaultPoints {
         return INJECTOR != null && INJECTOR.shouldDrop(name, subject);
     }
 
+    /** Returns false if a test requires the plain path instead of each shortcut, which must give the same answers. */
+    public static boolean allowsShortcuts() {
+        return INJECTOR == null || INJECTOR.allowsShortcuts();
+    }
+
     /** The wall clock of all server code. */
     public static long getWallClockMillis() {
         return System.currentTimeMillis() + (INJECTOR == null ? 0 : INJECTOR.getClockOffsetMillis());

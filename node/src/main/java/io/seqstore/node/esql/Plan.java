@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.search.task.SearchTask;
 import java.util.ArrayList;
@@ -83,7 +84,9 @@ final class Plan {
         columns = analyzer.columns;
         IndexFilter filter = new IndexFilter();
         int filterCount = 0;
-        while (parsedQuery.tree().from() != null && analyzer.steps.get(filterCount) instanceof Step.Filter step) {
+        while (FaultPoints.allowsShortcuts()
+                && parsedQuery.tree().from() != null
+                && analyzer.steps.get(filterCount) instanceof Step.Filter step) {
             filter.addCondition(step.condition());
             filterCount++;
         }
@@ -92,6 +95,7 @@ final class Plan {
         steps.addAll(analyzer.steps.subList(filterCount, analyzer.steps.size()));
         mergedStepIndex = findCollectingStep(0);
         strategy = switch (steps.getFirst()) {
+            case Step _ when !FaultPoints.allowsShortcuts() -> Strategy.SCAN;
             case Step.Stats stats when stats.countsOnlyRows() -> Strategy.COUNT;
             case Step.Limit limit
             when limit.count() <= definition.maxHitCount() && hasIndexedKeys(limit) -> Strategy.HITS;
@@ -106,8 +110,12 @@ final class Plan {
         return encodedDefinition;
     }
 
+    /** The index orders -0.0 before 0.0, where a further key must decide between them. */
     private static boolean hasIndexedKeys(Step.Limit limit) {
         return limit.keys().size() <= MAX_HIT_SORT_KEY_COUNT
+                && limit.keys().stream()
+                        .limit(Math.max(0, limit.keys().size() - 1))
+                        .noneMatch(key -> key.expression().type() == DataType.DOUBLE)
                 && limit.listInputs().stream()
                         .map(Variable::findField)
                         .allMatch(field -> field != null

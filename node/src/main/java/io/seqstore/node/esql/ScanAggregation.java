@@ -1,5 +1,6 @@
 package io.seqstore.node.esql;
 
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.aggregation.Aggregation;
@@ -55,10 +56,13 @@ record ScanAggregation(Plan plan) implements Aggregation {
             collector = plan.createCollector(plan.mergedStepIndex, evaluation);
             steps = plan.connectSteps(0, collector);
             reader = new DocumentReader(plan.listRequiredVariables(0), shard, context.getDocumentLoader(), evaluation);
-            shortcut = plan.mergedStepIndex == 0
-                    ? BoundsReader.createIfApplicable(plan, shard, evaluation)
-                    : KeyCounter.createIfApplicable(plan, context);
-            fieldKey = plan.steps.get(plan.mergedStepIndex) instanceof Step.Limit limit
+            shortcut = !FaultPoints.allowsShortcuts()
+                    ? null
+                    : plan.mergedStepIndex == 0
+                            ? BoundsReader.createIfApplicable(plan, shard, evaluation)
+                            : KeyCounter.createIfApplicable(plan, context);
+            fieldKey = FaultPoints.allowsShortcuts()
+                            && plan.steps.get(plan.mergedStepIndex) instanceof Step.Limit limit
                             && !limit.keys().isEmpty()
                             && Variable.findField(limit.listInputs().getFirst()) != null
                     ? limit.keys().getFirst()

@@ -2,6 +2,7 @@ package io.seqstore.node.search;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.FaultPoints;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.CorruptDataException;
@@ -209,7 +210,7 @@ final class QueryHandler {
             IndexMetadata index = current.getIndex(target.shardId().indexId());
             IndexArchive archive = index.settings().getArchive();
             TimeFilter filter = TimeFilter.findInSearch(body, request.nowMillis());
-            if (archive == null || filter == null || request.isScroll()) {
+            if (archive == null || filter == null || request.isScroll() || !FaultPoints.allowsShortcuts()) {
                 return null;
             }
             MappedFields catalog = MappedFieldsReader.getCatalog(current, index);

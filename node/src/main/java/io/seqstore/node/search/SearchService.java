@@ -267,6 +267,7 @@ public final class SearchService implements AutoCloseable {
         long nowMillis = FaultPoints.getWallClockMillis();
         TimeFilter filter = assumed.indices().size() > 1
                         && assumed.readsAllShards()
+                        && FaultPoints.allowsShortcuts()
                         && FeatureLevels.hasLevel(peers.getMetadata(), Release.FEATURE_LEVEL_0_4_0)
                 ? TimeFilter.findInSearch(assumed.body(), nowMillis)
                 : null;

@@ -13,6 +13,10 @@ public final class NodeFaultInjector implements FaultInjector {
     /** If this system property is true, the node logs the first message of each type, lane and destination. */
     public static final String LOG_ROUTES_PROPERTY = "seqstore.test.logRoutes";
 
+    /** If this system property is true, the node hashes no terms, omits no idle indices and evaluates ES|QL on all rows. */
+    public static final String DISABLE_SHORTCUTS_PROPERTY = "seqstore.test.disableShortcuts";
+
+    private final boolean disablesShortcuts = Boolean.getBoolean(DISABLE_SHORTCUTS_PROPERTY);
     private final boolean logsRoutes = Boolean.getBoolean(LOG_ROUTES_PROPERTY);
     private final Set<Object> loggedRoutes = ConcurrentHashMap.newKeySet();
 
@@ -53,6 +57,11 @@ public final class NodeFaultInjector implements FaultInjector {
 
     private static boolean isDataMessage(Object subject) {
         return subject instanceof MessageRoute route && route.lane() == Lane.DATA && route.messageType() != 0;
+    }
+
+    @Override
+    public boolean allowsShortcuts() {
+        return !disablesShortcuts;
     }
 
     @Override

@@ -73,6 +73,10 @@ final class RandomValues {
         return choices[random.nextInt(choices.length)];
     }
 
+    String selectOne(List<String> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
     /** Returns a further JSON member with one of {@code values}, or more often nothing. */
     String nextOption(String key, String... values) {
         return isOneIn(3) ? ",\"" + key + "\":" + selectOne(values) : "";

@@ -2,6 +2,7 @@ package io.seqstore.search.index.format;
 
 import static io.seqstore.search.index.format.KeywordHashes.BYTE_VALUE_COUNT;
 
+import io.seqstore.common.FaultPoints;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -36,7 +37,8 @@ public final class HashedKeywordWriter {
 
     /** Returns whether a single-valued field is worth hashing, given an upper bound on the number of its terms. */
     public static boolean isPromising(long valueCount, long termCount, long termBytes) {
-        return valueCount >= MIN_VALUE_COUNT
+        return FaultPoints.allowsShortcuts()
+                && valueCount >= MIN_VALUE_COUNT
                 && termCount >= MIN_DISTINCT_RATIO * valueCount
                 && termBytes >= MIN_MEAN_LENGTH * termCount;
     }

@@ -4,6 +4,7 @@ import static io.seqstore.search.index.format.HashGroups.GROUP_SHIFT;
 import static io.seqstore.search.index.format.TokenHashes.HASH_BITS;
 
 import com.carrotsearch.hppc.LongArrayList;
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.column.bytes.ByteTable;
 import io.seqstore.common.column.bytes.Words;
 import io.seqstore.common.wire.LittleEndian;
@@ -74,7 +75,9 @@ public final class TokenHashWriter {
     }
 
     public static boolean supportsSegment(int segmentDocumentCount) {
-        return segmentDocumentCount >= MIN_DOCUMENT_COUNT && segmentDocumentCount >>> GROUP_SHIFT <= GROUP_MASK;
+        return FaultPoints.allowsShortcuts()
+                && segmentDocumentCount >= MIN_DOCUMENT_COUNT
+                && segmentDocumentCount >>> GROUP_SHIFT <= GROUP_MASK;
     }
 
     /** Returns the most occurrences with which a token is rare. */

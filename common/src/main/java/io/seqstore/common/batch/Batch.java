@@ -30,6 +30,14 @@ public final class Batch {
     /** Adds flags, column blocks and columns of runs. Every sealed batch has it. */
     static final int COLUMN_FORMAT_VERSION = 2;
 
+    /** Added to either version if a key ends with an {@linkplain Operation#inheritedWriteMillis inherited time}, which no earlier release may take for a routing. */
+    static final int INHERITED_TIME_VERSION_OFFSET = 2;
+
+    /** Precedes the time in a key. No UTF-8 text has this byte. */
+    static final byte INHERITED_TIME_MARKER = (byte) 0xFF;
+
+    private static final int INHERITED_TIME_BYTES = 1 + Long.BYTES;
+
     public static final int COLUMN_FORMAT_FEATURE_LEVEL = Release.FEATURE_LEVEL_0_4_0;
 
     static final int SEALED_FLAG = 1;
@@ -186,18 +194,21 @@ public final class Batch {
         int formatVersion = buffer[offset + FORMAT_VERSION_OFFSET];
         if (!isKnownFormat(formatVersion)) {
             throw new CorruptDataException("batch has formatVersion=" + formatVersion + ", this release reads at most "
-                    + COLUMN_FORMAT_VERSION);
+                    + (COLUMN_FORMAT_VERSION + INHERITED_TIME_VERSION_OFFSET));
         }
         return metadataLength;
     }
 
     private static boolean isKnownFormat(int formatVersion) {
-        return formatVersion == ROW_FORMAT_VERSION || formatVersion == COLUMN_FORMAT_VERSION;
+        return formatVersion >= ROW_FORMAT_VERSION
+                && formatVersion <= COLUMN_FORMAT_VERSION + INHERITED_TIME_VERSION_OFFSET;
     }
 
-    /** Returns whether the batch has format 2, which only nodes at feature level 3 may store. */
+    /** Returns whether the batch has format 2 or 4, which only nodes at feature level 3 may store. */
     public boolean hasColumnFormat() {
-        return buffer[offset + FORMAT_VERSION_OFFSET] == COLUMN_FORMAT_VERSION;
+        int formatVersion = buffer[offset + FORMAT_VERSION_OFFSET];
+        return formatVersion == COLUMN_FORMAT_VERSION
+                || formatVersion == COLUMN_FORMAT_VERSION + INHERITED_TIME_VERSION_OFFSET;
     }
 
     /** Returns whether {@link BatchSealer} built the batch. A slice of a sealed batch is not sealed. */
@@ -353,13 +364,25 @@ public final class Batch {
     }
 
     byte[] getRoutingBytes(int index) {
-        return Arrays.copyOfRange(buffer, getKeyOffset(index) + getIdLength(index), getKeyOffset(index + 1));
+        return Arrays.copyOfRange(buffer, getKeyOffset(index) + getIdLength(index), getRoutingEnd(index));
     }
 
     public @Nullable String getRouting(int index) {
         int start = getKeyOffset(index) + getIdLength(index);
-        int length = getKeyOffset(index + 1) - start;
+        int length = getRoutingEnd(index) - start;
         return length == 0 ? null : new String(buffer, start, length, UTF_8);
+    }
+
+    private int getRoutingEnd(int index) {
+        return getKeyOffset(index + 1) - (hasInheritedTime(index) ? INHERITED_TIME_BYTES : 0);
+    }
+
+    boolean hasInheritedTime(int index) {
+        if (buffer[offset + FORMAT_VERSION_OFFSET] <= COLUMN_FORMAT_VERSION) {
+            return false;
+        }
+        int markerOffset = getKeyOffset(index + 1) - INHERITED_TIME_BYTES;
+        return markerOffset >= getKeyOffset(index) && buffer[markerOffset] == INHERITED_TIME_MARKER;
     }
 
     public Operation getOperation(int index) {
@@ -371,7 +394,10 @@ public final class Batch {
                 getVersion(index),
                 getPreviousSeqNo(index),
                 getRequestId(index),
-                getItemIndex(index));
+                getItemIndex(index),
+                hasInheritedTime(index)
+                        ? LittleEndian.getLong(buffer, getKeyOffset(index + 1) - Long.BYTES)
+                        : Operation.NO_TIME);
     }
 
     /** Returns whether {@link #getOperation} is equal for both, without decoding their keys. */
@@ -392,7 +418,7 @@ public final class Batch {
                         other.getKeyOffset(otherIndex + 1));
     }
 
-    /** Appends the id and the routing of an operation, as they are stored. */
+    /** Appends the id, the routing and the inherited time of an operation, as they are stored. */
     void writeKey(int index, WireWriter writer) {
         int start = getKeyOffset(index);
         writer.writeRawBytes(buffer, start, getKeyOffset(index + 1) - start);

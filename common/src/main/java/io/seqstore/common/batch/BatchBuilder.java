@@ -27,6 +27,7 @@ public final class BatchBuilder {
     private final long[][] columns = new long[BatchColumn.ALL.size()][];
     private int operationCount;
     private boolean sealed;
+    private boolean hasInheritedTimes;
     private long firstAddedSeqNo = Operation.NO_SEQ_NO;
     private long lastAddedSeqNo = Operation.NO_SEQ_NO;
 
@@ -145,6 +146,10 @@ public final class BatchBuilder {
         setValue(BatchColumn.ITEM_INDEX, operation.itemIndex());
         setValue(BatchColumn.ID_LENGTH, appendKeyPart(operation.explicitId()));
         appendKeyPart(operation.routing());
+        if (operation.inheritedWriteMillis() != Operation.NO_TIME) {
+            keys.writeByte(Batch.INHERITED_TIME_MARKER).writeLong(operation.inheritedWriteMillis());
+            hasInheritedTimes = true;
+        }
         finishOperation();
     }
 
@@ -155,6 +160,7 @@ public final class BatchBuilder {
             setValue(column, batch.getValue(column, index));
         }
         batch.writeKey(index, keys);
+        hasInheritedTimes |= batch.hasInheritedTime(index);
         finishOperation();
     }
 
@@ -289,7 +295,8 @@ public final class BatchBuilder {
 
         byte[] buffer = writer.getBuffer();
         buffer[Batch.FORMAT_VERSION_OFFSET] =
-                (byte) (hasColumnFormat ? Batch.COLUMN_FORMAT_VERSION : Batch.ROW_FORMAT_VERSION);
+                (byte) ((hasColumnFormat ? Batch.COLUMN_FORMAT_VERSION : Batch.ROW_FORMAT_VERSION)
+                        + (hasInheritedTimes ? Batch.INHERITED_TIME_VERSION_OFFSET : 0));
         LittleEndian.putInt(buffer, Batch.ENCODED_LENGTH_OFFSET, writer.getLength());
         LittleEndian.putInt(buffer, Batch.METADATA_LENGTH_OFFSET, metadataLength);
         LittleEndian.putInt(

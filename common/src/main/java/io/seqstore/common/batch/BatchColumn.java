@@ -14,7 +14,7 @@ enum BatchColumn {
     REQUEST_INDEX(0, 0),
     ITEM_INDEX(0, 1),
     SOURCE_INDEX(0, 1),
-    /** The end of the operation's key, which is its id followed by its routing, in the key bytes. */
+    /** The end of the operation's key, which is its id followed by its routing and any inherited time, in the key bytes. */
     KEY_END(0, 0),
     /** The byte length of the id, or 0 for an id that the operation generated. */
     ID_LENGTH(0, 0);

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param explicitId null if this operation generated its id from {@code requestId} and {@code itemIndex}
  * @param previousSeqNo the live version that this operation supersedes, or {@link #NO_SEQ_NO} if the document was absent or deleted
  * @param itemIndex the index of the item in its {@link WriteRequest}
+ * @param inheritedWriteMillis the write time of the version that this operation updates or restores, or {@link #NO_TIME}. Only an index
+ *     of feature level 4 has one, and only where the estimate of a timestamp can depend on it.
  */
 public record Operation(
         long seqNo,
@@ -17,8 +19,36 @@ public record Operation(
         long version,
         long previousSeqNo,
         RequestId requestId,
-        int itemIndex) {
+        int itemIndex,
+        long inheritedWriteMillis) {
     public static final long NO_SEQ_NO = -1;
+    public static final long NO_TIME = -1;
+
+    public Operation(
+            long seqNo,
+            OperationType type,
+            @Nullable String explicitId,
+            @Nullable String routing,
+            long version,
+            long previousSeqNo,
+            RequestId requestId,
+            int itemIndex) {
+        this(seqNo, type, explicitId, routing, version, previousSeqNo, requestId, itemIndex, NO_TIME);
+    }
+
+    /** Returns the time from which a timestamp is estimated. A generated id has that of the first write. */
+    public long getWriteMillis() {
+        if (inheritedWriteMillis != NO_TIME) {
+            return inheritedWriteMillis;
+        }
+        GeneratedIds.ParsedId id = explicitId == null ? null : GeneratedIds.parseId(explicitId);
+        return (id == null ? requestId : id.requestId()).getTimestampMillis();
+    }
+
+    /** Returns the {@code inheritedWriteMillis} that gives a later operation on this id the same {@link #getWriteMillis}. */
+    public long getInheritableWriteMillis() {
+        return explicitId == null || GeneratedIds.parseId(explicitId) != null ? NO_TIME : getWriteMillis();
+    }
 
     public String getId() {
         return explicitId != null ? explicitId : GeneratedIds.formatId(requestId, itemIndex);

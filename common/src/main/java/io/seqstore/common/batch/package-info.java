@@ -32,6 +32,9 @@
  * <p>From feature level 4, a sealed batch of at least 64 KiB ends with the 4,096 bytes of {@link io.seqstore.common.batch.BatchParity}, which
  * {@code encodedLength} includes. No checksum covers them; each read of the whole batch from a segment computes them again.
  *
+ * <p>Format versions 3 and 4 need feature level 4. They are versions 1 and 2 in which at least one key ends with {@code 0xFF
+ * inheritedWriteMillis:int64}; see {@link io.seqstore.common.batch.Operation}.
+ *
  * <p>Both lengths in the prefix count from the start of the batch. The prefix checksum (CRC32C) covers everything from
  * {@code formatVersion} to the end of the metadata; a block checksum covers the stored bytes of the block. Row {@code i} of a
  * column has the value {@code base + slope * i + residual[i]}, with unsigned residuals of {@code width} bytes. The columns

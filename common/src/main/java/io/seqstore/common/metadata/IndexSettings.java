@@ -275,6 +275,10 @@ public final class IndexSettings {
         return isWriteBlocked;
     }
 
+    public boolean estimatesTimestamps() {
+        return values.containsKey(ESTIMATES_TIMESTAMPS_KEY);
+    }
+
     /** Returns the source bytes per second that the whole index accepts, or -1 for no limit. */
     public long getWriteRateLimit() {
         return writeRateLimit;

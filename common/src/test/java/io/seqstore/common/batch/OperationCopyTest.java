@@ -24,6 +24,9 @@ class OperationCopyTest {
             new Operation(9, INDEX, "ab", "c", 3, 5, REQUEST_ID, 3),
             new Operation(9, INDEX, "ab", "c", 2, Operation.NO_SEQ_NO, REQUEST_ID, 3),
             new Operation(9, INDEX, "ab", "c", 2, 5, new RequestId(1, 3), 3),
+            new Operation(9, INDEX, "ab", "c", 2, 5, REQUEST_ID, 3, 0),
+            new Operation(9, INDEX, "ab", "c", 2, 5, REQUEST_ID, 3, 0xFFF_FFFF_FFFFL),
+            new Operation(9, INDEX, "ab", null, 2, 5, REQUEST_ID, 3, 0xFFF_FFFF_FFFFL),
             new Operation(9, INDEX, "ab", "c", 2, 5, REQUEST_ID, 4));
 
     @Test
@@ -39,6 +42,21 @@ class OperationCopyTest {
                     .filteredOn(other -> copy.hasSameOperation(1, buildBatch(other), 0))
                     .containsExactly(operation);
         }
+    }
+
+    @Test
+    void hasANewFormatOnlyWhileAnOperationHasAnInheritedTime() {
+        BatchBuilder builder = new BatchBuilder(1, 1);
+        addOperation(builder, new Operation(0, INDEX, "first", null, 1, -1, REQUEST_ID, 0, 0xFFF_FFFF_FFFFL));
+        Operation plain = new Operation(1, INDEX, "ab", null, 1, -1, REQUEST_ID, 1);
+        addOperation(builder, plain);
+        Batch batch = builder.build();
+
+        // The bytes before the second key belong to the first time, and equal the marker.
+        assertThat(batch.getOperation(1)).isEqualTo(plain);
+        assertThat(List.of(batch, BatchBuilder.sliceBatch(batch, 0, 0), BatchBuilder.sliceBatch(batch, 1, 1)))
+                .extracting(part -> (int) part.getBuffer()[Batch.FORMAT_VERSION_OFFSET])
+                .containsExactly(3, 3, 1);
     }
 
     private static Batch buildBatch(Operation operation) {

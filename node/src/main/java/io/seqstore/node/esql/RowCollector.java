@@ -58,7 +58,11 @@ final class RowCollector implements Collector {
         Object bottom = rows.element().keys[0];
         long bottomNumber = bottom != null && block.type.isEncoded() ? block.type.encodeValue(bottom) : 0;
         // A block encodes -0.0 below the 0.0 that it equals.
-        boolean comparesNumbers = bottom != null && block.type.isEncoded() && block.isDense() && !bottom.equals(0.0) && !bottom.equals(-0.0);
+        boolean comparesNumbers = bottom != null
+                && block.type.isEncoded()
+                && block.isDense()
+                && !bottom.equals(0.0)
+                && !bottom.equals(-0.0);
         int[] selected = new int[page.rowCount];
         int selectedCount = 0;
         for (int row = 0; row < page.rowCount; row++) {

@@ -4,7 +4,6 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
-import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.node.fields.FieldTypeService;
 import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.search.index.OperationSource;
@@ -107,11 +106,7 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
 
     @Override
     public boolean estimatesTimestamps() {
-        return metadata.get()
-                .getIndex(indexId)
-                .settings()
-                .getValues()
-                .containsKey(IndexSettings.ESTIMATES_TIMESTAMPS_KEY);
+        return metadata.get().getIndex(indexId).settings().estimatesTimestamps();
     }
 
     /** Throws a status 503 error if a batch arrived before the metadata with its mapping version. */

@@ -2,10 +2,10 @@ package io.seqstore.node.search;
 
 import static java.util.Objects.requireNonNull;
 
-import io.seqstore.common.FaultPoints;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.common.Release;
 import io.seqstore.common.TimeBounds;

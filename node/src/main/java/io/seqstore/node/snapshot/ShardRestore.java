@@ -17,6 +17,7 @@ import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.replication.primary.AliasFence;
+import io.seqstore.search.mapping.SourceTimestamps;
 import io.seqstore.storage.history.Compaction;
 import java.io.IOException;
 import java.time.Duration;
@@ -61,6 +62,8 @@ final class ShardRestore {
                 repository,
                 shard,
                 batch -> Compaction.findDroppable(batch, 0, batch.getLastSeqNo(), obsoleteSeqNos::addLong));
+        boolean estimatesTimestamps =
+                peers.getMetadata().getIndex(shardId.indexId()).settings().estimatesTimestamps();
         SourceReader reader = new SourceReader();
         IncrementFile.readBatches(repository, shard, batch -> {
             selectMappingVersion(batch.getMappingVersion());
@@ -74,7 +77,14 @@ final class ShardRestore {
                             0,
                             VersionType.EXTERNAL,
                             batch.getVersion(index));
-                    addDocument(new Document(item, reader.seek(batch, index).toByteArray()));
+                    byte[] source = reader.seek(batch, index).toByteArray();
+                    long writeMillis = estimatesTimestamps
+                            ? batch.getOperation(index).getInheritableWriteMillis()
+                            : Operation.NO_TIME;
+                    if (writeMillis != Operation.NO_TIME && SourceTimestamps.findEstimableValue(source) != null) {
+                        item = item.withInheritedWriteMillis(writeMillis);
+                    }
+                    addDocument(new Document(item, source));
                 }
             }
         });

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.replication.port.UpdateFunction;
+import io.seqstore.search.mapping.SourceTimestamps;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -38,6 +40,12 @@ public final class DocumentUpdater implements UpdateFunction {
         } catch (IOException e) {
             throw new StoreException(400, "x_content_parse_exception", "cannot update [" + id + "]: " + e.getMessage());
         }
+    }
+
+    @Override
+    public boolean needsOriginalWriteTime(byte[] currentSource, byte[] updatedSource) {
+        JsonNode timestamp = SourceTimestamps.findEstimableValue(currentSource);
+        return timestamp != null && timestamp.equals(SourceTimestamps.findEstimableValue(updatedSource));
     }
 
     private void checkSize(String id, int byteCount, long maxBytes) {

@@ -78,7 +78,8 @@ public final class PredecessorRepair {
                             old.version(),
                             previousSeqNos[index],
                             old.requestId(),
-                            old.itemIndex()),
+                            old.itemIndex(),
+                            old.inheritedWriteMillis()),
                     batch.getSourceIndex(index));
         }
         return builder.build();

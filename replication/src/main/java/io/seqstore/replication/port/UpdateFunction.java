@@ -11,4 +11,9 @@ public interface UpdateFunction {
      * @throws io.seqstore.common.StoreException to fail the item, for example with a 404 when there is no upsert
      */
     byte @Nullable [] applyUpdate(String id, byte @Nullable [] currentSource, byte[] updateBody);
+
+    /** Returns whether both sources have the same timestamp, and its estimate can depend on the time of its write. */
+    default boolean needsOriginalWriteTime(byte[] currentSource, byte[] updatedSource) {
+        return false;
+    }
 }

@@ -48,6 +48,7 @@ final class VersionResolver {
     private final long startMillis;
     private final CopyLog log;
     private final UpdateFunction updateFunction;
+    private final boolean estimatesTimestamps;
     private final RetryGuard retryGuard;
     private final WriteRequest request;
     private final WriteAttempt attempt;
@@ -81,6 +82,7 @@ final class VersionResolver {
         startMillis = host.getPorts().clock().getMonotonicMillis();
         this.log = copy.getLog();
         this.updateFunction = copy.getHost().getPorts().updateFunction();
+        estimatesTimestamps = copy.getIndex().settings().estimatesTimestamps();
         this.retryGuard = retryGuard;
         this.request = request;
         this.attempt = attempt;
@@ -347,7 +349,15 @@ final class VersionResolver {
         }
         if (mergedSource != null) {
             results.addMergedBytes(Math.max(0, mergedSource.length - requestReader.getLength()));
-            stageOperation(itemIndex, inheritRouting(request.getItem(itemIndex), id, current), current, mergedSource);
+            WriteItem item = request.getItem(itemIndex);
+            if (current != null && currentSource != null) {
+                item = inheritFromVersion(
+                        item,
+                        id,
+                        current,
+                        estimatesTimestamps && updateFunction.needsOriginalWriteTime(currentSource, mergedSource));
+            }
+            stageOperation(itemIndex, item, current, mergedSource);
         } else {
             DocumentVersion unchanged = requireNonNull(current, "an update of a missing document cannot be a no-op");
             results.setResult(itemIndex, WriteOutcome.NOOP, unchanged.seqNo(), unchanged.term(), unchanged.version());
@@ -355,20 +365,27 @@ final class VersionResolver {
     }
 
     /** An update without a routing keeps that of the document. */
-    private WriteItem inheritRouting(WriteItem item, String id, @Nullable DocumentVersion current) {
-        if (item.routing() != null || current == null || current.deleted()) {
+    private WriteItem inheritFromVersion(WriteItem item, String id, DocumentVersion live, boolean inheritsWriteTime) {
+        if (item.routing() != null && !inheritsWriteTime) {
             return item;
         }
         StagedOperation staged = stagedById.get(id);
-        String routing;
+        Operation previous;
         if (staged != null) {
-            routing = staged.operation().routing();
+            previous = staged.operation();
         } else {
-            StoredOperation stored = getOperation(current.seqNo());
-            routing = stored.batch().getRouting(stored.operationIndex());
+            StoredOperation stored = getOperation(live.seqNo());
+            previous = stored.batch().getOperation(stored.operationIndex());
         }
         return new WriteItem(
-                item.action(), id, routing, item.ifSeqNo(), item.ifPrimaryTerm(), item.versionType(), item.version());
+                item.action(),
+                id,
+                item.routing() != null ? item.routing() : previous.routing(),
+                item.ifSeqNo(),
+                item.ifPrimaryTerm(),
+                item.versionType(),
+                item.version(),
+                inheritsWriteTime ? previous.getInheritableWriteMillis() : Operation.NO_TIME);
     }
 
     private byte[] readSource(DocumentVersion live, @Nullable StagedOperation staged) {
@@ -401,7 +418,8 @@ final class VersionResolver {
                 WriteConditions.computeNextVersion(item, current),
                 current == null || current.deleted() ? Operation.NO_SEQ_NO : current.seqNo(),
                 request.getRequestId(),
-                itemIndex);
+                itemIndex,
+                item.inheritedWriteMillis());
         StagedOperation staged = new StagedOperation(
                 operation,
                 new DocumentVersion(operation.seqNo(), log.getTerm(), operation.version(), isDelete),

@@ -119,8 +119,18 @@ final class LogTimestamps {
                 : resolveFields(fields, listDates(fields, null).getFirst(), zone, roundUp, zoneNames);
     }
 
+    /** Returns the estimate of {@code text} if that is the same at any write time. */
+    static @Nullable Instant findSingleReading(String text) {
+        Instant instant = parseNumber(text, ZoneOffset.UTC, false);
+        return instant != null ? instant : parseText(text, ZoneOffset.UTC, false, ZoneNames.UNAMBIGUOUS);
+    }
+
     /** Returns the reading of {@code text} that is nearest to {@code writeTime} and, if possible, not long after it. With none, returns that time. */
     static Instant estimateTime(String text, Instant writeTime) {
+        Instant singleReading = findSingleReading(text);
+        if (singleReading != null) {
+            return singleReading;
+        }
         Matcher complete = matchLayouts(LAYOUTS, text);
         Matcher fields = complete != null ? complete : matchLayouts(INCOMPLETE_LAYOUTS, text);
         if (fields == null) {

@@ -1,10 +1,8 @@
 package io.seqstore.tests.known;
 
-import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonResponse;
 import java.time.ZoneOffset;
@@ -43,25 +41,6 @@ class KnownSearchBugsIT extends SharedNode {
 
         assertThat(response.path("warnings").toString()).contains("estimate");
         assertThat(rest.sendRequest("GET /estimated/_settings").toString()).doesNotContain("estimates_timestamps");
-    }
-
-    @Test
-    void keepsAnEstimatedTimestampThroughAnUpdate() {
-        createIndex("updated", "{'properties':{'@timestamp':{'type':'date'}}}", "{'@timestamp':'noon'}");
-        long estimateMillis = fetchTimestampMillis("updated");
-        Polling.waitUntil("the clock has advanced", () -> System.currentTimeMillis() > estimateMillis + 10);
-
-        rest.sendRequest("POST /updated/_update/0?refresh=true {'doc':{'seen':true}}");
-
-        long updatedMillis = fetchTimestampMillis("updated");
-        expectFailure("estimates-1", () -> assertThat(updatedMillis).isEqualTo(estimateMillis));
-    }
-
-    private long fetchTimestampMillis(String index) {
-        return Long.parseLong(rest.sendRequest(
-                        "POST /" + index + "/_search {'fields':[{'field':'@timestamp','format':'epoch_millis'}]}")
-                .requiredAt("/hits/hits/0/fields/@timestamp/0")
-                .asText());
     }
 
     @Test

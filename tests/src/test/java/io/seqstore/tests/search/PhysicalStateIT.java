@@ -43,8 +43,9 @@ class PhysicalStateIT {
     Path directory;
 
     private final StateCorpus corpus = new StateCorpus(SEED);
-    private final List<Request> requests = Stream.concat(StateRequests.REGRESSIONS.stream(), Stream.generate(
-                    new StateRequests(corpus, new RandomValues(SEED))::createRequest))
+    private final List<Request> requests = Stream.concat(
+                    StateRequests.REGRESSIONS.stream(),
+                    Stream.generate(new StateRequests(corpus, new RandomValues(SEED))::createRequest))
             .limit(REQUEST_COUNT)
             .toList();
 
@@ -153,7 +154,9 @@ class PhysicalStateIT {
                     .as("%s returned %s", request, response.text())
                     .isIn(200, 400);
             // An index that a time range omits has no matches, so its warnings are not reported.
-            List<String> ignoredKeys = request.body().contains("@timestamp") ? List.of("took", "_shards", "warnings") : List.of("took", "_shards");
+            List<String> ignoredKeys = request.body().contains("@timestamp")
+                    ? List.of("took", "_shards", "warnings")
+                    : List.of("took", "_shards");
             return response.isSuccessful()
                     ? ((ObjectNode) response.getJson()).without(ignoredKeys)
                     : IntNode.valueOf(response.status());

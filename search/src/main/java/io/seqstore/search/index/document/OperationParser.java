@@ -2,7 +2,6 @@ package io.seqstore.search.index.document;
 
 import com.carrotsearch.hppc.LongArrayList;
 import io.seqstore.common.batch.Batch;
-import io.seqstore.common.batch.GeneratedIds;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.SourceBlocks;
@@ -95,12 +94,8 @@ public final class OperationParser {
         return this;
     }
 
-    /** A generated id has the time of the first write, also after an update or a restore. */
     private long getWriteTimeMillis() {
-        Batch batch = Objects.requireNonNull(currentBatch);
-        GeneratedIds.ParsedId id =
-                batch.hasGeneratedId(currentIndex) ? null : GeneratedIds.parseId(batch.getId(currentIndex));
-        return (id == null ? batch.getRequestId(currentIndex) : id.requestId()).getTimestampMillis();
+        return Objects.requireNonNull(currentBatch).getOperation(currentIndex).getWriteMillis();
     }
 
     /**

@@ -1,0 +1,51 @@
+package io.seqstore.search.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SourceTimestampsTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2027-01-05T10:00:00.000Z",
+                "2027-01-05 11:00:00+01:00",
+                "05/Jan/2027:10:00:00 +0000",
+                "1799143200",
+                "1799143200000"
+            })
+    void needsNoWriteTimeForAnOrdinaryTimestampWithAnyFormat(String text) {
+        assertThat(findValue("{'a':{'@timestamp':'noon'},'@timestamp':'" + text + "','b':[1]}"))
+                .isNull();
+        assertThat(DateFormat.forPattern("dd|MM|yyyy").estimateTime(text, Instant.EPOCH))
+                .isEqualTo("2027-01-05T10:00:00Z");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'Jan  5 10:00:00'",
+                "'2027-01-05 10:00:00 PST'",
+                "'2027-02-30T10:00:00Z'",
+                "'1969-01-05T10:00:00Z'",
+                "1e999",
+                "true",
+                "{'$date':1}",
+                "['noon']"
+            })
+    void findsAValueThatCanNeedTheWriteTime(String value) {
+        assertThat(findValue("{'a':[{}],'@timestamp':" + value + ",'b':1}"))
+                .isNotNull()
+                .isEqualTo(findValue("{'@timestamp': " + value + "}"))
+                .isNotEqualTo(findValue("{'@timestamp':'other'}"));
+    }
+
+    private static @Nullable JsonNode findValue(String source) {
+        return SourceTimestamps.findEstimableValue(source.replace('\'', '"').getBytes(UTF_8));
+    }
+}

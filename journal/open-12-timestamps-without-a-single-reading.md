@@ -16,7 +16,7 @@
 | A root parameter of the mapping, as in [reports-1](reports-1-map-attribute-makes-numbers-keywords.md) | Every index would have it, so no snapshot could be restored below level 4. |
 | Restoring under the original request times | One bulk for each original request, with request ids that the retry guard takes for forgotten. |
 
-**Not covered.** A restore gives a document with a client's id a new write time, so its estimate can change. Its mark stays.
+**Left to later fixes:** [updates and restores](estimates-1-estimated-timestamp-changes.md) of a document with a client's id, and [objects](estimates-2-object-as-timestamp.md).
 
 **Cost.** One array store per queued document, and a flush of the queue per batch. An estimate tries up to eleven regular expressions. Neither was measured.
 

@@ -3,6 +3,7 @@ package io.seqstore.tests.known;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonResponse;
 import java.time.ZoneOffset;

@@ -11,4 +11,4 @@ in `RowCollector.removeLateRows`: in descending order, it dropped a row with -0.
 
 **Cost.** Such a sort reads its first key for every match. It was not measured. `_search` is unchanged.
 
-**Test.** `StateRequests.REGRESSIONS`, in `PhysicalStateIT`.
+**Tests.** `StateRequests.REGRESSIONS` in `PhysicalStateIT`. In descending order both paths made the same mistake, so that needs `EsqlApiIT.letsTheNextKeyDecideBetweenBothZeros`.

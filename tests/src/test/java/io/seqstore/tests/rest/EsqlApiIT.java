@@ -47,6 +47,20 @@ class EsqlApiIT extends SharedCluster {
                 .isFalse();
     }
 
+    /** The last row is in a later page than the one that fills the limit. */
+    @ParameterizedTest
+    @CsvSource({"index-key, number", "computed-key, number + 0"})
+    void letsTheNextKeyDecideBetweenBothZeros(String index, String nextKey) {
+        createIndex(index, "{'mappings':{'properties':{'value':{'type':'double'}}}}");
+        addDocuments(
+                index,
+                IntStream.rangeClosed(0, 9000)
+                        .mapToObj(number -> "{'number':" + number + ",'value':" + (number < 9000 ? 0.0 : -0.0) + "}")
+                        .toArray(String[]::new));
+
+        assertRows("FROM " + index + " | SORT value DESC, " + nextKey + " DESC | LIMIT 1 | KEEP number", "[[9000]]");
+    }
+
     @Test
     void rendersEachFormat() {
         addDocuments("formats", "{'n':1,'text':'a,\\\"b\\\"\\n'}", "{'n':[3,2]}");

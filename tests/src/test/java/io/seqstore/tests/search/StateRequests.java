@@ -7,11 +7,8 @@ import java.util.List;
 /** Seeded requests on a {@link StateCorpus}. Their results depend neither on scores nor on the order of ties. */
 record StateRequests(StateCorpus corpus, RandomValues values) {
     /** Requests for which other seeds have found wrong answers. */
-    static final List<Request> REGRESSIONS =
-            List.of(new Request("/_query", """
-            {"query":"FROM corpus-* | WHERE double_value > -1 | SORT double_value, uid | LIMIT 30 | KEEP uid"}"""), new Request("/_query", """
-            {"query":"FROM corpus-* | WHERE double_value <= 0.0 | SORT double_value DESC, uid DESC | LIMIT 10 | KEEP uid"}"""), new Request("/_query", """
-            {"query":"FROM corpus-* | WHERE float_value < 0.1 AND float_value != 1.401298464324817E-45 | SORT float_value DESC, uid DESC | LIMIT 10 | KEEP uid"}"""));
+    static final List<Request> REGRESSIONS = List.of(new Request("/_query", """
+            {"query":"FROM corpus-* | WHERE double_value > -1 | SORT double_value, uid | LIMIT 30 | KEEP uid"}"""));
 
     record Request(String path, String body) {}
 

@@ -69,7 +69,7 @@ record StateRequests(StateCorpus corpus, RandomValues values) {
                         "'value_count':{'field':'#'}", "'terms':{'field':'#','size':20,'order':{'_key':'desc'}}")
                 .replace("#", field);
         // The apostrophe of a word is not a quote.
-        return ("{'track_total_hits':true,'size':5,'query':%s,'sort':[%s'uid'],'fields':['%s'],'aggs':{'checksum':{'sum':{'field':'uid'}}%s}}")
+        return "{'track_total_hits':true,'size':5,'query':%s,'sort':[%s'uid'],'fields':['%s'],'aggs':{'checksum':{'sum':{'field':'uid'}}%s}}"
                 .formatted(query, sort, field, values.nextOption("values", "{" + aggregation + "}"))
                 .replaceAll("(?<!don)'", "\"");
     }

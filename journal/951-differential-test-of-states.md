@@ -17,7 +17,7 @@ The test checks that the hook works: the plain node omits no index, and its larg
 |---|---|
 | Seed 1 | 0 of 300 |
 | Seeds 2 to 5 | 3, 1, 0 and 0 of 1,000 each |
-| After the fix: seed 2; seed 6 | 0 of 1,000; 0 of 1,500 |
+| After the fix: seed 2; seeds 6 and 7 | 0 of 1,000; 0 of 1,500 each |
 | Mutation: ES\|QL's index filter accepts arrays and a bound of zero | 38 of 300 |
 | Mutation: time bounds exclude their ends | 7 of 300 |
 | Mutation: a hashed token's group lacks its last 16 documents | 10 of 300 |

@@ -90,7 +90,9 @@ final class CopyPipeline implements DerivedData {
         this.pipeline = pipeline;
         // Each release deletes the directory of another format and rebuilds, so none opens files that it cannot read.
         lifecycle = new IndexLifecycle(
-                directory.resolveSibling(directory.getFileName() + "-v" + SegmentData.FORMAT_VERSION), source);
+                directory.resolveSibling(directory.getFileName() + "-v" + SegmentData.FORMAT_VERSION),
+                source,
+                pipeline.pool.getUnmapExecutor());
         isolation = new AnalysisIsolation(
                 () -> lifecycle.findOpenIndex() == null || pipeline.isBlockingAnotherTask(), System::nanoTime);
         worker = new CopyWorker(directory, source, lifecycle, pipeline.pool, pipeline.exchange, isolation);

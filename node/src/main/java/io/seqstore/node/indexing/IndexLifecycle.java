@@ -6,6 +6,7 @@ import io.seqstore.search.index.ShardIndex;
 import io.seqstore.storage.HistoryLease;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +21,7 @@ final class IndexLifecycle {
 
     private final Path directory;
     private final HistorySource source;
+    private final Executor unmapExecutor;
 
     /** Keeps every operation above the last commit, so that a restart finds the deletions that it must repeat. */
     private HistoryLease lease;
@@ -28,9 +30,10 @@ final class IndexLifecycle {
     private volatile boolean stopped;
     private boolean corrupt;
 
-    IndexLifecycle(Path directory, HistorySource source) {
+    IndexLifecycle(Path directory, HistorySource source, Executor unmapExecutor) {
         this.directory = directory;
         this.source = source;
+        this.unmapExecutor = unmapExecutor;
         lease = source.history().acquireLease(-1);
     }
 
@@ -59,7 +62,7 @@ final class IndexLifecycle {
 
     synchronized void installIndex(OpenIndex loaded) {
         if (stopped) {
-            IOUtils.closeWhileHandlingException(loaded.index());
+            IOUtils.closeWhileHandlingException(() -> loaded.index().close(unmapExecutor));
             return;
         }
         opened = loaded;
@@ -97,7 +100,7 @@ final class IndexLifecycle {
     private void closeIndex() {
         OpenIndex closing = opened;
         if (closing != null) {
-            IOUtils.closeWhileHandlingException(closing.index());
+            IOUtils.closeWhileHandlingException(() -> closing.index().close(unmapExecutor));
             opened = null;
         }
     }

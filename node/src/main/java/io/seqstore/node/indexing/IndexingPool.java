@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -52,6 +53,19 @@ final class IndexingPool implements AutoCloseable {
      * until it has a carrier, which under overload takes seconds (journal/843-overload-without-a-fault.md).
      */
     private final ExecutorService viewExecutor;
+
+    /**
+     * Unmaps the files of closed indices, so that neither a shard loop nor an opening waits for thousands of them. The mapping budget
+     * bounds its queue. After the shutdown, a view that closes late unmaps on its own thread.
+     */
+    private final ExecutorService unmapExecutor = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            createThreadFactory("indexing-unmap-"),
+            (action, _) -> action.run());
 
     private final ExecutorService transferExecutor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("indexing-transfer").factory());
@@ -105,6 +119,10 @@ final class IndexingPool implements AutoCloseable {
         return isolatedExecutor;
     }
 
+    Executor getUnmapExecutor() {
+        return unmapExecutor;
+    }
+
     Executor getViewExecutor() {
         return viewExecutor;
     }
@@ -138,6 +156,7 @@ final class IndexingPool implements AutoCloseable {
                         isolatedExecutor,
                         fileExecutor,
                         viewExecutor,
+                        unmapExecutor,
                         transferExecutor)
                 .forEach(ExecutorService::shutdown);
     }

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -192,6 +193,12 @@ public final class ShardIndex implements Closeable {
                 }
             }
         }
+    }
+
+    /** As {@link #close()}, but unmaps the files on {@code unmapExecutor}: each takes a handshake with every thread of the JVM. */
+    public void close(Executor unmapExecutor) throws IOException {
+        directory.setUnmapExecutor(unmapExecutor);
+        close();
     }
 
     /** Returns without waiting for running work, which then fails with status 503. Open views stay usable. */

@@ -203,6 +203,28 @@ class FileBudgetsTest {
                 .hasMessageContaining("vm.max_map_count=100");
     }
 
+    @Test
+    void deferredUnmappingKeepsItsBudgetAndLeavesTheFilesOfASuccessor() throws IOException {
+        Shard shard = createShard(1, HASHED_DOCUMENT_COUNT);
+        countTerms(shard);
+        shard.index.commit();
+        List<Runnable> unmappings = new ArrayList<>();
+
+        shard.index.close(unmappings::add);
+        assertThat(mappingBudget.describeUsage()).startsWith("mapped_files=2 ");
+
+        var resources = new IndexResources(64 << 20, Runnable::run);
+        try (ShardIndex successor = new ShardIndex(directory.resolve("s0"), shard.history, resources)) {
+            countTerms(new Shard(shard.history, successor));
+            long expectedBytes = countBytes("");
+            unmappings.forEach(Runnable::run);
+
+            assertThat(mappingBudget.describeUsage()).startsWith("mapped_files=0 ");
+            assertThat(countBytes("")).isEqualTo(expectedBytes);
+            assertThat(countTerms(new Shard(shard.history, successor))).isEqualTo(HASHED_DOCUMENT_COUNT);
+        }
+    }
+
     private Shard createShard(int segmentCount, int documentsPerSegment) throws IOException {
         MemoryOperationSource history = new MemoryOperationSource("{\"properties\":{\"id\":{\"type\":\"keyword\"}}}");
         var resources = new IndexResources(

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.injection.Fault;
+import io.seqstore.tests.injection.NodeFaults;
 import io.seqstore.tests.workload.WorkloadOptions;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Requests through a node whose threads block, as on a blocked disk. */
 class StalledThreadIT {
@@ -33,6 +36,28 @@ class StalledThreadIT {
                             .at("/_shards/failed")
                             .asInt())
                     .isPositive();
+        }
+    }
+
+    @Test
+    void indexIsRecreatedWhileTheFilesOfItsPredecessorAreStillMapped(@TempDir Path directory) throws Exception {
+        NodeFaults faults = new NodeFaults(directory);
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withSetting("node.processors", "1")
+                .withJvmOption(faults.installAgent())
+                .start()) {
+            JsonClient client = cluster.getClient();
+            client.put("/events/_doc/old", "{}").requireSuccess();
+            client.post("/events/_flush").requireSuccess();
+
+            try (var _ = faults.stallAtStage("index.before_unmap", "node-1")) {
+                client.delete("/events").requireSuccess();
+                client.put("/events/_doc/new?refresh", "{}").requireSuccess();
+                client.post("/events/_flush").requireSuccess();
+
+                assertThat(client.get("/events/_search").requireSuccess().findValuesAsText("_id"))
+                        .containsExactly("new");
+            }
         }
     }
 

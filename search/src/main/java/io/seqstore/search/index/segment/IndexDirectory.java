@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.DiskBudget;
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.FileLookups;
 import io.seqstore.common.MappingBudget;
 import io.seqstore.common.StoreException;
@@ -27,6 +28,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
@@ -62,6 +64,7 @@ public final class IndexDirectory {
     private volatile @Nullable CorruptDataException corruption;
     private boolean created;
     private volatile boolean closed;
+    private volatile Executor unmapExecutor = Runnable::run;
 
     /** For a caller that neither searches nor merges hashed keywords. */
     public IndexDirectory(Path path) {
@@ -165,10 +168,11 @@ public final class IndexDirectory {
             throw new IOException(reason);
         }
         Arena arena = Arena.ofShared();
-        Runnable unmapper = () -> {
+        Runnable unmapper = () -> unmapExecutor.execute(() -> {
+            FaultPoints.hit("index.before_unmap");
             arena.close();
             mappingBudget.removeMapping();
-        };
+        });
         try {
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
             return new MappedData(new SegmentData(bytes, defect -> reportCorruption(fileName, defect)), unmapper);
@@ -252,6 +256,11 @@ public final class IndexDirectory {
         if (closed) {
             throw StoreException.ofUnavailableShard("search index " + path + " is closed");
         }
+    }
+
+    /** Runs every later unmapping on {@code executor}. It uses no path, so it may overlap with a successor in the same directory. */
+    public void setUnmapExecutor(Executor executor) {
+        unmapExecutor = executor;
     }
 
     public synchronized void close() {

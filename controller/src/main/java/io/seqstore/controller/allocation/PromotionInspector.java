@@ -1,9 +1,12 @@
 package io.seqstore.controller.allocation;
 
 import io.seqstore.common.RangeSet;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.PromotionConditions;
@@ -86,9 +89,37 @@ public final class PromotionInspector {
                             + ", which may hold operations that node [" + nodeName
                             + "] lacks; promote one of them, or, to discard those operations, name them in [lost_nodes] or with promote-stale --lost-node");
         }
+        if (empty && target != null && target.failure() != null) {
+            requireDiscardableCopy(nodeName, target);
+        }
         var conditions = new PromotionConditions(
                 empty, metadata.getNode(nodeName).incarnation(), target == null ? 0 : target.copyId(), lostNodes);
         return new Command.PromoteStaleCopy(shard.shardId(), shard.historyId(), nodeName, conditions);
+    }
+
+    /**
+     * A leader of a release before 0.5.0 assigns no new {@code copyId}, and without one an upgraded node gives up corrupt files only if
+     * they are marked failed. Any running controller can lead at the commit.
+     */
+    private void requireDiscardableCopy(String nodeName, CopyStatus target) {
+        AssignedCopy copy = shard.findAssignedCopy(nodeName);
+        if (copy == null || copy.copyId() != target.copyId() || copy.failed() || !isUpgraded(nodeName)) {
+            return;
+        }
+        List<String> earlierControllers = metadata.getNodes().stream()
+                .filter(node -> node.descriptor().hasControllerRole() && node.isReachable() && !isUpgraded(node.name()))
+                .map(NodeMetadata::name)
+                .toList();
+        if (!earlierControllers.isEmpty()) {
+            throw StoreException.ofIllegalArgument(
+                    "a controller of a release before 0.5.0 cannot discard the corrupt copy of "
+                            + metadata.describeShard(shard.shardId()) + " on node [" + nodeName
+                            + "]; choose another node, or first upgrade the controllers " + earlierControllers);
+        }
+    }
+
+    private boolean isUpgraded(String nodeName) {
+        return FeatureLevels.isSupportedByNode(metadata, nodeName, Release.FEATURE_LEVEL_0_5_0);
     }
 
     /** {@code target} is null for an empty start. The controllers protect the usable candidates and the absent copies. */

@@ -181,6 +181,11 @@ final class ShardController {
                     node.incarnation() == conditions.incarnation() && (inspected || conditions.empty()),
                     shard,
                     "has changed on node [" + node.name() + "] since its copy was checked; repeat the command");
+            // Beside an earlier release, the node would take the promotion of a failed candidate for an empty one.
+            requireCondition(
+                    conditions.empty() || copy == null || !copy.failed() || shard.findCandidate(node.name()) == null,
+                    shard,
+                    "has failed on node [" + node.name() + "] since its copy was checked");
             discardsCopy = conditions.empty() && inspected;
         }
         // A node gives up its files only for a new copyId, so one that finds them corrupt leaves the shard without a

@@ -1,10 +1,13 @@
 package io.seqstore.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.Release;
 import io.seqstore.common.metadata.NodeDescriptor;
+import io.seqstore.controller.allocation.PromotionAdvisor;
+import io.seqstore.controller.state.Command;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,9 +16,7 @@ import org.junit.jupiter.api.Test;
 class MixedReleasePromotionScenarioTest extends Scenario {
     @Override
     List<NodeDescriptor> listExternalNodes() {
-        var endpoint = new Endpoint("coordinator", 9300);
-        var release = new Release("0.4.0", Release.FEATURE_LEVEL_0_3_0, Release.FEATURE_LEVEL_0_4_0);
-        return List.of(new NodeDescriptor("coordinator", "rack", "host", endpoint, endpoint, false, false, release));
+        return List.of(createEarlierNode("coordinator", /* hasControllerRole= */ false));
     }
 
     @Test
@@ -31,6 +32,62 @@ class MixedReleasePromotionScenarioTest extends Scenario {
 
     @Test
     void corruptStaleCopyStartsEmptyOnlyAfterASecondCommand() {
+        runCorruptStaleReplicaAlone();
+
+        promoteWithoutConditions(replicaA);
+        assertThat(getStatus(replicaA).failure()).isNotNull();
+        promoteWithoutConditions(replicaA);
+        assertThat(readSeqNo(replicaA, "a")).isEqualTo(-1);
+    }
+
+    @Test
+    void emptyPromotionOfACorruptStaleCopyIsRefusedOnlyWhileAnEarlierControllerCanLead() {
+        runCorruptStaleReplicaAlone();
+        NodeDescriptor earlierController = createEarlierNode("earlier", /* hasControllerRole= */ true);
+        assertThat(controller.commitCommand(new Command.RegisterNode(earlierController, 0, 1, "earlier", 0, 0)))
+                .isPresent();
+
+        assertThatThrownBy(() -> cluster.forcePromotion(shardId, replicaA.getName()))
+                .hasMessageContaining("upgrade the controllers [earlier]");
+        assertThat(getShard().historyId()).isEqualTo(1);
+
+        cluster.runUntil(
+                "the earlier controller is absent",
+                () -> !controller.getMetadata().getNode("earlier").isReachable());
+        assertThat(cluster.forcePromotion(shardId, replicaA.getName())).isPresent();
+        scheduler.runFor(2_000);
+        assertThat(readSeqNo(replicaA, "a")).isEqualTo(-1);
+    }
+
+    @Test
+    void unprovenCopyThatIsMarkedFailedAfterTheCheckIsNotPromoted() {
+        indexDocument("a");
+        List.of(primary, replicaA, replicaB).forEach(SimulatedNode::cutPower);
+        replicaA.startProcess();
+        cluster.runUntil(
+                "the copy awaits an operator",
+                () -> new PromotionAdvisor(controller.getMetadata(), getShard())
+                        .isUnprovenLastCopy(replicaA.getName()));
+        waitUntilAbsent(primary, replicaB);
+        waitForMetadata(replicaA);
+        Command command = cluster.inspectCopies(shardId)
+                .createCommand(replicaA.getName(), false, List.of(primary.getName(), replicaB.getName()));
+        replicaA.getProcess().reportCorruption(shardId);
+        cluster.runUntil(
+                "the copy is marked failed",
+                () -> getShard().findAssignedCopy(replicaA.getName()).failed());
+
+        assertThat(controller.commitCommand(command)).isEmpty();
+        assertThat(getShard().historyId()).isEqualTo(1);
+    }
+
+    private static NodeDescriptor createEarlierNode(String name, boolean hasControllerRole) {
+        var endpoint = new Endpoint(name, 9300);
+        var release = new Release("0.4.0", Release.FEATURE_LEVEL_0_3_0, Release.FEATURE_LEVEL_0_4_0);
+        return new NodeDescriptor(name, "rack", "host", endpoint, endpoint, hasControllerRole, false, release);
+    }
+
+    private void runCorruptStaleReplicaAlone() {
         indexDocument("a");
         stopAndAwaitRemoval(replicaA);
         indexDocument("b");
@@ -39,10 +96,5 @@ class MixedReleasePromotionScenarioTest extends Scenario {
         waitUntilAbsent(primary, replicaB);
         waitForMetadata(replicaA);
         replicaA.getProcess().reportCorruption(shardId);
-
-        promoteWithoutConditions(replicaA);
-        assertThat(getStatus(replicaA).failure()).isNotNull();
-        promoteWithoutConditions(replicaA);
-        assertThat(readSeqNo(replicaA, "a")).isEqualTo(-1);
     }
 }

@@ -26,10 +26,8 @@ import io.seqstore.search.index.IndexResources;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.SegmentListing;
 import io.seqstore.search.index.ShardIndex;
-import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.storage.DerivedData;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -61,6 +59,7 @@ final class CopyPipeline implements DerivedData {
     private record Listing(Peer peer, SegmentListing segments) {}
 
     private final ShardId shardId;
+    private final IndexLocation location;
     private final HistorySource source;
     private final IndexingPipeline pipeline;
     private final IndexLifecycle lifecycle;
@@ -84,18 +83,18 @@ final class CopyPipeline implements DerivedData {
     private @Nullable Future<?> timer;
     private long timerNanos;
 
-    CopyPipeline(ShardId shardId, Path directory, HistorySource source, IndexingPipeline pipeline) {
+    CopyPipeline(ShardId shardId, IndexLocation location, HistorySource source, IndexingPipeline pipeline) {
         this.shardId = shardId;
         this.source = source;
         this.pipeline = pipeline;
-        // Each release deletes the directory of another format and rebuilds, so none opens files that it cannot read.
+        this.location = location;
         lifecycle = new IndexLifecycle(
-                directory.resolveSibling(directory.getFileName() + "-v" + SegmentData.FORMAT_VERSION),
+                location.getDirectory(),
                 source,
                 pipeline.pool.getUnmapExecutor());
         isolation = new AnalysisIsolation(
                 () -> lifecycle.findOpenIndex() == null || pipeline.isBlockingAnotherTask(), System::nanoTime);
-        worker = new CopyWorker(directory, source, lifecycle, pipeline.pool, pipeline.exchange, isolation);
+        worker = new CopyWorker(location.getLegacyDirectory(), source, lifecycle, pipeline.pool, pipeline.exchange, isolation);
         long maxDelayNanos = pipeline.settings.maxDelay().toNanos();
         long firstDelayNanos = (long) (ThreadLocalRandom.current().nextDouble(0.5, 1) * (double) maxDelayNanos);
         planner = new IndexingPlanner(maxDelayNanos, firstDelayNanos);
@@ -433,6 +432,7 @@ final class CopyPipeline implements DerivedData {
             case Task.Commit _ ->
                 withWaiters(
                         () -> {
+                            location.markDirectory(index, status.role);
                             index.commit();
                             lifecycle.releaseHistory(index);
                         },

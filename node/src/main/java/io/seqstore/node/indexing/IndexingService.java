@@ -21,7 +21,6 @@ import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.ShardIndex;
 import io.seqstore.search.mapping.FieldProposal;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -189,10 +188,8 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     public void onCopyOpened(LocalCopy localCopy) {
         ShardId shardId = localCopy.shardId();
         closeCopy(shardId);
-        Path directory =
-                localCopy.store().getDirectory().resolve("search").resolve(Long.toHexString(localCopy.historyId()));
         HistorySource source = createSource(localCopy);
-        CopyPipeline copy = new CopyPipeline(shardId, directory, source, pipeline);
+        CopyPipeline copy = new CopyPipeline(shardId, new IndexLocation(localCopy), source, pipeline);
         localCopy.history().setDerivedData(copy);
         copiesByShard.put(shardId, copy);
         copy.observeMetadata();

@@ -27,6 +27,7 @@ record OpenIndex(ShardIndex index, long minimumVisibleSeqNo, boolean lost) {
             throws IOException {
         Path parent = Objects.requireNonNull(directory.getParent());
         boolean hadFiles = discard || FileLookups.exists(parent);
+        IndexLocation.renameMarkedDirectory(directory);
         if (discard || !FileLookups.exists(directory)) {
             IOUtils.rm(parent);
         }

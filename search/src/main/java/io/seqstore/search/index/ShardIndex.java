@@ -173,6 +173,13 @@ public final class ShardIndex implements Closeable {
         store.commit();
     }
 
+    /** Durably creates an empty file in the directory, unless it exists. The next opening deletes it. */
+    public void writeMarker(String fileName) throws IOException {
+        if (directory.readFile(fileName) == null) {
+            directory.replaceFile(fileName, new byte[0]);
+        }
+    }
+
     /**
      * Verifies every checksum. It holds one segment at a time and no history, because it can take hours.
      *

@@ -10,12 +10,14 @@ import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -246,6 +248,35 @@ class PromotionIT {
     }
 
     @Test
+    void forcePromotedCopyKeepsItsSearchIndexThroughARestart() throws Exception {
+        cluster.getClient().post("/" + INDEX + "/_flush").requireSuccess();
+        stopDataNodesInTurn();
+        cluster.startNodes(replicaA);
+        JsonClient client = cluster.getClient(replicaA);
+        waitUntil("the node has joined", () -> client.get("/_health/ready").isSuccessful());
+        promoteCopy(replicaA, "--lost-node=" + replicaB).requireStatus(0);
+        cluster.startAllNodes();
+        cluster.waitForGreen();
+        index.appendDocuments(1);
+        client.post("/" + INDEX + "/_flush").requireSuccess();
+        cluster.stopNodes(replicaA);
+        File dataDirectory = cluster.getNode(replicaA).getDataDirectory().toFile();
+        Map<String, Long> expectedTimes = readSegmentModificationTimes(dataDirectory);
+
+        cluster.startNodes(replicaA);
+        cluster.waitForGreen();
+        cluster.getClient().post("/" + INDEX + "/_flush").requireSuccess();
+        JsonNode count = cluster.getClient()
+                .get("/" + INDEX + "/_count?preference=_only_nodes:" + replicaA)
+                .requireSuccess();
+        cluster.stopNodes(replicaA);
+
+        assertThat(count.required("count").asInt()).isEqualTo(1_001);
+        assertThat(expectedTimes).isNotEmpty();
+        assertThat(readSegmentModificationTimes(dataDirectory)).containsAllEntriesOf(expectedTimes);
+    }
+
+    @Test
     void operatorWhoNamesTheLostNodeCanPromoteAStaleCopyWhichIsThenArchived() throws Exception {
         stopDataNodesInTurn();
         cluster.startNodes(replicaA);
@@ -299,6 +330,12 @@ class PromotionIT {
         Path image = copyDataDirectory(name);
         cluster.resumeNode(name);
         return image;
+    }
+
+    /** A copy that has lost its index can get the same file names back from its primary. */
+    private static Map<String, Long> readSegmentModificationTimes(File directory) {
+        return FileUtils.listFiles(directory, new String[] {"search"}, true).stream()
+                .collect(Collectors.toMap(File::getName, File::lastModified));
     }
 
     private Path copyDataDirectory(String name) throws IOException {

@@ -23,3 +23,15 @@ No new format. Both limits end when the last node is upgraded, without a finaliz
 ## Tests
 
 `MixedReleasePromotionScenarioTest`, and `ForcedPromotionScenarioTest#corruptCopyThatIsMarkedFailedIsKeptWithoutAnEarlierRelease`.
+
+## Second fix: refuse what cannot work
+
+A first command that changes the history and leaves the shard red is no acceptable step.
+
+- The coordinator refuses `allocate_empty_primary` of a corrupt copy that is not marked failed, if its node is upgraded and a running controller is not. The error names the controllers. Another node can be the target at once.
+- An upgraded leader refuses `allocate_stale_primary` of a candidate that was marked failed after the check. The simulator showed that it had committed that command.
+
+Refusing every forced promotion during an upgrade was rejected: a power loss would then keep shards red until the upgrade ends.
+So the first limit remains for a coordinator of an earlier release, and the race for such a coordinator, leader or target. The corrupt files are detached then, not deleted.
+
+The tests are `MixedReleasePromotionScenarioTest#emptyPromotionOfACorruptStaleCopyIsRefusedOnlyWhileAnEarlierControllerCanLead` and `#unprovenCopyThatIsMarkedFailedAfterTheCheckIsNotPromoted`. Neither ran on processes.

@@ -88,13 +88,11 @@ final class CopyPipeline implements DerivedData {
         this.source = source;
         this.pipeline = pipeline;
         this.location = location;
-        lifecycle = new IndexLifecycle(
-                location.getDirectory(),
-                source,
-                pipeline.pool.getUnmapExecutor());
+        lifecycle = new IndexLifecycle(location.getDirectory(), source, pipeline.pool.getUnmapExecutor());
         isolation = new AnalysisIsolation(
                 () -> lifecycle.findOpenIndex() == null || pipeline.isBlockingAnotherTask(), System::nanoTime);
-        worker = new CopyWorker(location.getLegacyDirectory(), source, lifecycle, pipeline.pool, pipeline.exchange, isolation);
+        worker = new CopyWorker(
+                location.getLegacyDirectory(), source, lifecycle, pipeline.pool, pipeline.exchange, isolation);
         long maxDelayNanos = pipeline.settings.maxDelay().toNanos();
         long firstDelayNanos = (long) (ThreadLocalRandom.current().nextDouble(0.5, 1) * (double) maxDelayNanos);
         planner = new IndexingPlanner(maxDelayNanos, firstDelayNanos);

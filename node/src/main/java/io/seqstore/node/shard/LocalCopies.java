@@ -114,7 +114,7 @@ public final class LocalCopies {
             public void onCopyClosed(ShardId shardId, CloseReason reason) {
                 copies.remove(shardId);
                 listeners.forEach(listener -> listener.onCopyClosed(shardId, reason));
-                // Unmapping an index takes milliseconds, and one pass can close hundreds.
+                // One pass can close thousands of copies, and each can wait for a file operation of its index.
                 loops.getLoop(shardId).recordProgress();
             }
 

@@ -10,6 +10,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 
 /**
@@ -35,9 +36,10 @@ final class IndexLocation {
         if (FileLookups.exists(directory) || !FileLookups.exists(parent)) {
             return;
         }
-        try (DirectoryStream<Path> siblings = Files.newDirectoryStream(parent, Files::isDirectory)) {
+        try (DirectoryStream<Path> siblings = Files.newDirectoryStream(parent)) {
             for (Path sibling : siblings) {
-                if (FileLookups.exists(sibling.resolve(MARKER_PREFIX + directory.getFileName()))) {
+                if (Files.readAttributes(sibling, BasicFileAttributes.class).isDirectory()
+                        && FileLookups.exists(sibling.resolve(MARKER_PREFIX + directory.getFileName()))) {
                     Files.move(sibling, directory, StandardCopyOption.ATOMIC_MOVE);
                     return;
                 }

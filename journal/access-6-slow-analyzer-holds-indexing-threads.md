@@ -17,4 +17,6 @@ There a task ends when its index closes, or when another builder waits for its l
 **Cost.** Slow shards wait for each other. A slow, very large document starts again whenever another index needs the lock, so it may never finish beside one that keeps doing so. The separate thread can hold one more tail builder.
 Matching `\W+` in 105 characters took 7.3, 8.2 and 9.0 µs before, and 7.2, 7.9 and 10.2 µs after, on a busy machine.
 
+[third-4](third-4-slow-shard-never-indexed.md) replaced the single thread and the aborts for other builders.
+
 **Tests.** `SlowValueIT`, `AnalysisIsolationTest`. No test covers the scan for field types, or the node with one buffer.

@@ -1,6 +1,7 @@
 package io.seqstore.node.indexing;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.search.index.build.BuildIsolation;
 import io.seqstore.search.mapping.AnalysisBudget;
 import java.io.IOException;
 import java.util.concurrent.Executor;
@@ -12,18 +13,21 @@ import org.apache.lucene.util.IOSupplier;
 
 /**
  * Keeps one copy's slow analysis off the shared indexing threads. A task that exceeds its {@link AnalysisBudget} there fails with
- * status 503, which releases its thread, memory and locks. Its repetition runs on the node's isolated thread. Thread-safe.
+ * status 503, which releases its thread, memory and locks. Its repetition runs on one of the {@link IsolatedThreads}, where only the closing of
+ * its index aborts it. Thread-safe.
  */
 final class AnalysisIsolation {
     /** Far longer than the delay before a task is repeated. */
     static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final BooleanSupplier shouldAbortIsolatedTask;
+    private final Runnable processorYield;
     private final LongSupplier clock;
     private final AtomicInteger isolatedTaskCount = new AtomicInteger();
     private volatile long endNanos;
 
-    AnalysisIsolation(BooleanSupplier shouldAbortIsolatedTask, LongSupplier clock) {
+    AnalysisIsolation(BooleanSupplier shouldAbortIsolatedTask, Runnable processorYield, LongSupplier clock) {
+        this.processorYield = processorYield;
         this.shouldAbortIsolatedTask = shouldAbortIsolatedTask;
         this.clock = clock;
         endNanos = clock.getAsLong();
@@ -46,12 +50,13 @@ final class AnalysisIsolation {
         return AnalysisBudget.createScope(this::abortSharedTask).call(work::get);
     }
 
-    /** Returns the work for the isolated thread, which must run it once. */
+    /** Returns the work for an isolated thread, which must run it once. */
     <T> IOSupplier<T> prepareIsolatedWork(IOSupplier<T> work) {
         isolatedTaskCount.incrementAndGet();
         return () -> {
             try {
-                return AnalysisBudget.createScope(this::checkIsolatedTask).call(work::get);
+                return AnalysisBudget.createScope(this::checkIsolatedTask)
+                        .call(() -> BuildIsolation.callIsolated(work));
             } finally {
                 isolatedTaskCount.decrementAndGet();
             }
@@ -80,6 +85,7 @@ final class AnalysisIsolation {
         if (shouldAbortIsolatedTask.getAsBoolean()) {
             throw createAbortError();
         }
+        processorYield.run();
     }
 
     private static StoreException createAbortError() {

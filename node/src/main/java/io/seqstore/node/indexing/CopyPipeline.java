@@ -90,7 +90,9 @@ final class CopyPipeline implements DerivedData {
         this.location = location;
         lifecycle = new IndexLifecycle(location.getDirectory(), source, pipeline.pool.getUnmapExecutor());
         isolation = new AnalysisIsolation(
-                () -> lifecycle.findOpenIndex() == null || pipeline.isBlockingAnotherTask(), System::nanoTime);
+                () -> lifecycle.findOpenIndex() == null,
+                pipeline.pool.getIsolatedThreads()::yieldProcessor,
+                System::nanoTime);
         worker = new CopyWorker(
                 location.getLegacyDirectory(), source, lifecycle, pipeline.pool, pipeline.exchange, isolation);
         long maxDelayNanos = pipeline.settings.maxDelay().toNanos();
@@ -381,7 +383,7 @@ final class CopyPipeline implements DerivedData {
                     task,
                     opened,
                     isolation.prepareIsolatedWork(work),
-                    pipeline.pool.getIsolatedExecutor(),
+                    pipeline.pool.getIsolatedThreads().getExecutor(shardId.indexId()),
                     Priority.BACKGROUND);
         } else {
             submitTask(

@@ -7,7 +7,6 @@ import io.seqstore.common.ShardId;
 import io.seqstore.node.indexing.plan.ThreadSlots;
 import io.seqstore.node.peer.Peers;
 import io.seqstore.search.index.BuildMemory;
-import io.seqstore.search.index.build.SegmentBuilder;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,12 +90,6 @@ final class IndexingPipeline implements AutoCloseable {
 
     Map<Long, Long> getBacklogWeights() {
         return backlogController.getWeights();
-    }
-
-    /** Returns whether another task cannot proceed until that of the calling thread ends. A single buffer is all of the build memory. */
-    boolean isBlockingAnotherTask() {
-        return SegmentBuilder.isBlockingAnotherBuilder()
-                || (settings.threadCount() == 1 && buildMemory.getWaitingThreadCount() > 0);
     }
 
     /** Runs {@code event} on the pipeline's thread, and then plans {@code copy}. */

@@ -41,9 +41,7 @@ final class IndexingPool implements AutoCloseable {
     /** Merges are long, and have their own threads for the same reason. The pipeline limits how many run. */
     private final ExecutorService mergeExecutor = Executors.newCachedThreadPool(createThreadFactory("indexing-merge-"));
 
-    /** See {@link AnalysisIsolation}. */
-    private final ExecutorService isolatedExecutor =
-            Executors.newSingleThreadExecutor(createThreadFactory("indexing-isolated-"));
+    private final IsolatedThreads isolatedThreads = new IsolatedThreads(createThreadFactory("indexing-isolated-"));
 
     /** For tasks that mostly wait for the disk, and so would leave an indexing thread idle. */
     private final ExecutorService fileExecutor;
@@ -115,8 +113,8 @@ final class IndexingPool implements AutoCloseable {
         return action -> submitAction(0, action);
     }
 
-    Executor getIsolatedExecutor() {
-        return isolatedExecutor;
+    IsolatedThreads getIsolatedThreads() {
+        return isolatedThreads;
     }
 
     Executor getUnmapExecutor() {
@@ -149,16 +147,9 @@ final class IndexingPool implements AutoCloseable {
     /** Does not wait: the running tasks belong to closed indices, which refuse further changes. */
     @Override
     public void close() {
-        List.of(
-                        buildExecutor,
-                        tailExecutor,
-                        mergeExecutor,
-                        isolatedExecutor,
-                        fileExecutor,
-                        viewExecutor,
-                        unmapExecutor,
-                        transferExecutor)
+        List.of(buildExecutor, tailExecutor, mergeExecutor, fileExecutor, viewExecutor, unmapExecutor, transferExecutor)
                 .forEach(ExecutorService::shutdown);
+        isolatedThreads.shutDown();
     }
 
     private void submitAction(long delayNanos, Runnable action) {

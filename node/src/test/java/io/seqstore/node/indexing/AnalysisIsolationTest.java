@@ -22,7 +22,7 @@ class AnalysisIsolationTest {
     private final AtomicInteger checkCount = new AtomicInteger();
     private long nowNanos;
     private final AnalysisIsolation isolation =
-            new AnalysisIsolation(() -> checkCount.incrementAndGet() > 2, () -> nowNanos);
+            new AnalysisIsolation(() -> checkCount.incrementAndGet() > 2, () -> {}, () -> nowNanos);
 
     /** Each case would take minutes. */
     @ParameterizedTest

@@ -54,7 +54,7 @@ public final class BuildMemory {
         return new GrowingReservation();
     }
 
-    public int getWaitingThreadCount() {
+    int getWaitingThreadCount() {
         return freeUnits.getQueueLength();
     }
 }

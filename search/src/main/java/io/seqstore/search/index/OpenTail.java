@@ -1,6 +1,7 @@
 package io.seqstore.search.index;
 
 import com.carrotsearch.hppc.LongArrayList;
+import io.seqstore.search.index.build.BuildIsolation;
 import io.seqstore.search.index.build.SegmentBuilder;
 import io.seqstore.search.index.document.OperationParser;
 import io.seqstore.search.index.document.TypeSelector;
@@ -108,7 +109,7 @@ final class OpenTail implements Closeable {
         assumedFields = decidedFields;
         TypeSelector types = new TypeSelector(fields, proposing);
         try (SegmentBuilder _ = builder.reopen();
-                BuildMemory.GrowingReservation growth = resources.buildMemory().createGrowingReservation()) {
+                BuildMemory.GrowingReservation growth = selectGrowthMemory().createGrowingReservation()) {
             captureVersion(parseOperations(types, requiredSeqNo, toSeqNo, growth));
         }
         hasUntypedValues |= types.hasFoundUntypedValue();
@@ -150,6 +151,12 @@ final class OpenTail implements Closeable {
     public void close() throws IOException {
         resources.retainedTailBytes().accept(version.heapBytes);
         IOUtils.close(version.leaf, arrayReferences::decRef);
+    }
+
+    private BuildMemory selectGrowthMemory() {
+        return BuildIsolation.isActive()
+                ? new BuildMemory(BuildIsolation.getBufferBytes(resources.bufferBytes()))
+                : resources.buildMemory();
     }
 
     /** Returns the last sequence number that the tail now covers. */

@@ -2,6 +2,7 @@ package io.seqstore.search.index;
 
 import com.carrotsearch.hppc.LongArrayList;
 import io.seqstore.common.StoreException;
+import io.seqstore.search.index.build.BuildIsolation;
 import io.seqstore.search.index.build.SegmentBuilder;
 import io.seqstore.search.index.document.OperationParser;
 import io.seqstore.search.index.document.TypeSelector;
@@ -102,9 +103,11 @@ final class RangeIndexer {
         List<SegmentLeaf> segments = new ArrayList<>();
         LongArrayList deletedSeqNos = new LongArrayList();
         TypeSelector types = new TypeSelector(new DynamicFieldsBuilder(source.getCatalog()), proposing);
+        boolean isolated = BuildIsolation.isActive();
+        long bufferBytes = isolated ? BuildIsolation.getBufferBytes(resources.bufferBytes()) : resources.bufferBytes();
         while (cursor.hasOperation()) {
-            try (Closeable _ = resources.buildMemory().reserveBytes(resources.bufferBytes());
-                    SegmentBuilder builder = new SegmentBuilder(resources.bufferBytes())) {
+            try (Closeable _ = isolated ? null : resources.buildMemory().reserveBytes(bufferBytes);
+                    SegmentBuilder builder = new SegmentBuilder(bufferBytes)) {
                 OperationParser parser = new OperationParser(source::getMapping, types, builder, deletedSeqNos::add)
                         .withTimestampEstimates(source.estimatesTimestamps());
                 long firstSeqNo = cursor.getNextSeqNo();

@@ -9,12 +9,14 @@ import io.seqstore.tests.rest.RestChecker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Single values and expressions that take minutes, on a node with two indexing threads. */
@@ -61,25 +63,69 @@ class SlowValueIT {
 
     @Test
     void endsTheAnalysisOfAQueryAtItsTimeLimit() {
-        createSlowIndex("queried");
+        createSlowIndex(rest, "queried");
         rest.sendRequest("POST /queried/_doc?refresh=true {'message':'xy'}");
         Map<String, Object> query = Map.of("query", Map.of("match", Map.of("message", "a".repeat(500_000))));
 
         assertThat(timedClient.post("/queried/_search", query).status()).isEqualTo(504);
     }
 
-    /** A node indexes only one document of 3 MB at a time. */
+    /** No request is repeated. The node has the default time limit of searches. */
     @Test
-    void searchesAnIndexBesideSlowAnalyzers() {
+    void searchesAnIndexBesideSlowAnalyzers() throws Exception {
+        try (TestCluster ownCluster = TestCluster.start(1)) {
+            RestChecker ownRest = new RestChecker(ownCluster.getClient());
+            JsonClient client = ownCluster.getClient().withTimeout(RESPONSE_TIMEOUT);
+            ownRest.sendRequest("POST /other/_doc?refresh=true {'message':'disk full'}");
+            ownRest.checkResponse("GET /other/_count?q=message:disk", 200, "{'count':1}");
+            for (String index : List.of("slow-1", "slow-2")) {
+                createSlowIndex(ownRest, index);
+                ownRest.sendRequest("POST /" + index + "/_doc {'message':'" + "a".repeat(1_000_000) + "'}");
+            }
+            var _ = CompletableFuture.runAsync(
+                    () -> ownRest.exchangeRequest("GET /slow-*/_count?q=message:a"), Thread::startVirtualThread);
+
+            // The analysis starts at an unknown time within this loop.
+            for (int lineCount = 2; lineCount <= 301; lineCount++) {
+                client.post("/other/_doc?refresh=true", Map.of("message", "disk full"))
+                        .requireSuccess();
+                new RestChecker(client)
+                        .checkResponse("GET /other/_count?q=message:disk", 200, "{'count':" + lineCount + "}");
+                Polling.sleepMillis(100);
+            }
+        }
+    }
+
+    /** The other index needs the only buffer, or the lock for large documents, again and again. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 3000000"})
+    void indexesASlowDocumentBesideContinuousIngest(int processorCount, int paddingLength) throws Exception {
+        try (TestCluster ownCluster = TestCluster.builder(1)
+                .withSetting("node.processors", Integer.toString(processorCount))
+                .start()) {
+            RestChecker ownRest = new RestChecker(ownCluster.getClient());
+            String padding = ".".repeat(paddingLength);
+            createSlowIndex(ownRest, "slow");
+            ownRest.sendRequest("POST /slow/_doc {'message':'" + "a".repeat(5_000) + "','trace':'" + padding + "'}");
+            var flush = CompletableFuture.supplyAsync(
+                    () -> ownRest.sendRequest("POST /slow/_flush"), Thread::startVirtualThread);
+
+            Polling.waitUntil("the slow document is committed", () -> {
+                ownRest.sendRequest("POST /other/_doc {'trace':'" + padding + "'}");
+                ownRest.sendRequest("POST /other/_flush");
+                return flush.isDone();
+            });
+
+            assertThat(flush.join().at("/_shards/successful").asInt()).isEqualTo(1);
+        }
+    }
+
+    /** A node indexes only one document of 3 MB at a time on its shared threads. */
+    @Test
+    void indexesOtherShardsBesideEndlessAnalysis() {
         List<Integer> lengths = List.of(3_000_000, 1_000_000, 1_000_000);
         for (int number = 0; number < lengths.size(); number++) {
-            String index = "slow-" + number;
-            createSlowIndex(index);
-            rest.sendRequest("POST /" + index + "/_doc {'message':'" + "a".repeat(lengths.get(number)) + "'}");
-            // The search starts the analysis, and reaches its time limit.
-            assertThat(rest.exchangeRequest("GET /" + index + "/_count?q=message:x")
-                            .status())
-                    .isIn(503, 504);
+            startSlowAnalysis("slow-" + number, lengths.get(number));
         }
 
         timedClient
@@ -92,14 +138,29 @@ class SlowValueIT {
         Polling.retryUntilSuccess(
                 "both lines are found",
                 () -> rest.checkResponse("GET /other/_count?q=message:disk", 200, "{'count':2}"));
+        checkFiniteAnalysis("finite-1");
 
-        // An index that takes seconds gets the isolated thread only if the deletion cancels the others.
-        rest.sendRequest("DELETE /slow-0,slow-1,slow-2");
-        createSlowIndex("finite");
-        rest.sendRequest("POST /finite/_doc {'message':'" + "a".repeat(3_000) + " found'}");
+        // All four isolated threads are occupied, so one becomes free only if the deletion cancels the tasks.
+        startSlowAnalysis("slow-3", 1_000_000);
+        rest.sendRequest("DELETE /slow-0,slow-1,slow-2,slow-3");
+        checkFiniteAnalysis("finite-2");
+    }
+
+    private static void startSlowAnalysis(String index, int valueLength) {
+        createSlowIndex(rest, index);
+        rest.sendRequest("POST /" + index + "/_doc {'message':'" + "a".repeat(valueLength) + "'}");
+        // The search starts the analysis, and reaches its time limit.
+        assertThat(rest.exchangeRequest("GET /" + index + "/_count?q=message:x").status())
+                .isIn(503, 504);
+    }
+
+    /** The analysis takes seconds, so it needs an isolated thread. */
+    private static void checkFiniteAnalysis(String index) {
+        createSlowIndex(rest, index);
+        rest.sendRequest("POST /" + index + "/_doc {'message':'" + "a".repeat(3_000) + " found'}");
         Polling.waitUntil(
                 "the slow line is found",
-                () -> rest.exchangeRequest("GET /finite/_count?q=message:*found")
+                () -> rest.exchangeRequest("GET /" + index + "/_count?q=message:*found")
                                 .getJson()
                                 .path("count")
                                 .asInt()
@@ -111,8 +172,8 @@ class SlowValueIT {
                 + " | WHERE a | STATS COUNT(*)";
     }
 
-    private static void createSlowIndex(String index) {
-        rest.sendRequest("""
+    private static void createSlowIndex(RestChecker checker, String index) {
+        checker.sendRequest("""
                 PUT /%s {'mappings':{'properties':{'message':{'type':'text','analyzer':'slow'}}},
                  'settings':{'analysis':{'analyzer':{'slow':{'type':'pattern','pattern':'%s'}}}}}""".formatted(index, SLOW_PATTERN));
     }

@@ -28,7 +28,7 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
 
     /**
      * Only one builder in the process at a time exceeds its limit: by a document, which cannot be split, or by writing, whose memory
-     * depends on the templates that it finds. The holder must not wait for a reservation.
+     * depends on the templates that it finds. The holder must not wait for a reservation. {@link BuildIsolation} has a separate limit for documents.
      */
     static final ReentrantLock LARGE_DOCUMENT_LOCK = new ReentrantLock(true);
 
@@ -39,6 +39,7 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
 
     private final Map<String, FieldBuilder> fields = new LinkedHashMap<>();
     private final long memoryLimitBytes;
+    private final BuildIsolation.SourceReservation isolatedSource = new BuildIsolation.SourceReservation();
     private int documentCount;
     private long totalSourceBytes;
     private long maxInversionBytes;
@@ -125,14 +126,18 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     @Override
     public void startSource(int sourceBytes) {
         totalSourceBytes += sourceBytes;
-        if (sourceBytes > memoryLimitBytes / MAX_EXPANSION_FACTOR) {
+        long maxSourceBytes = memoryLimitBytes / MAX_EXPANSION_FACTOR;
+        if (BuildIsolation.isActive()) {
+            // A tail keeps the limit of a shared thread.
+            if (sourceBytes
+                    > (readable
+                            ? BuildIsolation.getBufferBytes(memoryLimitBytes) / MAX_EXPANSION_FACTOR
+                            : maxSourceBytes)) {
+                isolatedSource.reserveBytes(sourceBytes);
+            }
+        } else if (sourceBytes > maxSourceBytes) {
             acquireLock();
         }
-    }
-
-    /** Returns whether another builder waits until that of the calling thread no longer exceeds its limit. */
-    public static boolean isBlockingAnotherBuilder() {
-        return LARGE_DOCUMENT_LOCK.isHeldByCurrentThread() && LARGE_DOCUMENT_LOCK.hasQueuedThreads();
     }
 
     private static void acquireLock() {
@@ -248,5 +253,6 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
             buffers.releaseUnpinnedArrays();
         }
         releaseLock();
+        isolatedSource.releaseBytes();
     }
 }

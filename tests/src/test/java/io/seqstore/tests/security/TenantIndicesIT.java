@@ -129,9 +129,24 @@ class TenantIndicesIT {
     }
 
     @Test
+    void deletesByQueryInAnAddedBackingIndex() {
+        RestChecker tenant = node.createTenant("deleter", "logs-deleted-eu", "'read','write'");
+        admin.sendRequest("POST /logs-deleted-eu/_doc?refresh=true " + LINE);
+        admin.sendRequest("POST /imported/_doc?refresh=true " + LINE);
+        String deletion = "POST /logs-deleted-eu/_delete_by_query?refresh=true {'query':{'match_all':{}}}";
+        tenant.checkResponse(deletion, 200, "{'deleted':1}");
+
+        admin.sendRequest(
+                "POST /_data_stream/_modify {'actions':[{'add_backing_index':{'data_stream':'logs-deleted-eu','index':'imported'}}]}");
+
+        tenant.checkResponse("GET /logs-deleted-eu/_search", 200, "{'hits':{'total':{'value':1}}}");
+        tenant.checkResponse(deletion, 200, "{'deleted':1}");
+    }
+
+    @Test
     void reachesAnAddedIndexThroughItsDataStream() {
         RestChecker tenant = node.createUser(
-                "deleter",
+                "snapshotter",
                 "{'cluster':['manage'],'indices':[{'names':['logs-added-eu'],'privileges':['read','write']}]}");
         admin.sendRequest("POST /logs-added-eu/_doc?refresh=true " + LINE);
         admin.sendRequest("POST /old/_doc?refresh=true " + LINE);

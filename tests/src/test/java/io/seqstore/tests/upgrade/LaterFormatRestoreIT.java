@@ -9,33 +9,38 @@ import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.rest.RestChecker;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.util.Files;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A mixed cluster restores a snapshot whose files its earlier release cannot read. */
 @Tag("external")
 class LaterFormatRestoreIT {
     private static final String REGISTRATION = "PUT /_snapshot/backups {'type':'fs','settings':{'location':'backups'}}";
-    private static final int DOCUMENT_COUNT = 2000;
+    private static final int DOCUMENT_COUNT = 10_000;
 
-    @Test
-    void restoresEveryDocument(@TempDir Path repositoryRoot) throws Exception {
+    @ParameterizedTest
+    @CsvSource({"3,0.3.0", "4,0.4.0"})
+    void restoresEveryDocument(int sourceLevel, String earlierVersion, @TempDir Path repositoryRoot) throws Exception {
         try (TestCluster source = TestCluster.builder(1)
-                .withClassPath(ReleaseBuild.getClassPath("0.4.0"))
+                .withClassPath(sourceLevel == 3 ? ReleaseBuild.getClassPath("0.4.0") : ReleaseBuild.CURRENT_CLASS_PATH)
                 .withSetting("path.repo", repositoryRoot.toString())
                 .start()) {
             RestChecker rest = new RestChecker(source.getClient());
             Polling.waitUntil(
-                    "the data directory is at feature level 3",
+                    "the data directory is at feature level " + sourceLevel,
                     () -> Files.contentOf(source.getNode("node-1").getLogFile().toFile(), UTF_8)
-                            .contains("the data directory is at feature level 3"));
+                            .contains("the data directory is at feature level " + sourceLevel));
             rest.sendRequest("PUT /logs {'settings':{'number_of_shards':2,'number_of_replicas':0}}");
+            // Digests do not compress, so the batches are large enough to have parity.
             String lines = IntStream.range(0, DOCUMENT_COUNT)
-                    .mapToObj(number -> "{'create':{}}\n{'message':'line " + number + "'}\n")
+                    .mapToObj(number -> "{'create':{}}\n{'message':'line "
+                            + UUID.nameUUIDFromBytes(Integer.toString(number).getBytes(UTF_8)) + "'}\n")
                     .collect(Collectors.joining());
             rest.checkResponse("POST /logs/_bulk " + lines, 200, "{'errors':false}");
             rest.sendRequest("POST /logs/_forcemerge");
@@ -43,7 +48,7 @@ class LaterFormatRestoreIT {
             rest.sendRequest("PUT /_snapshot/backups/first?wait_for_completion=true");
         }
         try (TestCluster cluster = TestCluster.builder(2)
-                .withClassPath(ReleaseBuild.getClassPath("0.3.0"))
+                .withClassPath(ReleaseBuild.getClassPath(earlierVersion))
                 .withSetting("path.repo", repositoryRoot.toString())
                 .start()) {
             cluster.stopNodes("node-2");

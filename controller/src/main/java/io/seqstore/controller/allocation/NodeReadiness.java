@@ -50,11 +50,22 @@ public final class NodeReadiness {
         String obstacle = findObstacle(metadata, nodeName, wallClockMillis);
         NodeMetadata node = metadata.findNode(nodeName);
         if (obstacle == null
-                && !unreachablePeers.nodeNames().isEmpty()
-                && (unreachablePeers.cutOff() || (node != null && node.linksImpaired()))) {
+                && (unreachablePeers.cutOff() || (node != null && node.linksImpaired()))
+                && unreachablePeers.nodeNames().stream().anyMatch(peer -> needsPeer(metadata, nodeName, peer))) {
             return "it cannot reach other data nodes";
         }
         return obstacle;
+    }
+
+    /** Returns whether some write through {@code nodeName} must reach {@code peerNode} from there. */
+    private static boolean needsPeer(ClusterMetadata metadata, String nodeName, String peerNode) {
+        return metadata.streamShardsOfNode(peerNode).anyMatch(shard -> {
+            int minCopyCount =
+                    metadata.getIndex(shard.shardId().indexId()).settings().getMinInSyncCopies();
+            return peerNode.equals(shard.primaryNode())
+                    || (nodeName.equals(shard.primaryNode())
+                            && (shard.findInSyncCopy(peerNode) != null || !shard.permitsWrites(minCopyCount)));
+        });
     }
 
     /** Returns whether {@code stoppedNodes} include every data node that is ready, although another would keep running. */

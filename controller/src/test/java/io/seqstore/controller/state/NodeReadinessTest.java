@@ -2,6 +2,7 @@ package io.seqstore.controller.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.UnreachablePeers;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.controller.allocation.NodeReadiness;
@@ -54,6 +55,20 @@ class NodeReadinessTest {
             cluster.setNodeState(state, List.of("n1", "n2"));
             assertThat(findObstacle("n0", 0)).isNull();
         }
+    }
+
+    @Test
+    void cutOffNodeIsReadyOnceNoRequestNeedsThePeer() {
+        UnreachablePeers unreachable = new UnreachablePeers(Set.of("n0"), /* cutOff= */ true);
+        cluster.settleShards();
+        assertThat(NodeReadiness.findObstacle(cluster.getMetadata(), "n1", unreachable, restartMillis))
+                .isEqualTo("it cannot reach other data nodes");
+
+        cluster.setNodeState(NodeState.ABSENT, List.of("n0"));
+        cluster.settleShards();
+        cluster.setNodeState(NodeState.LIVE, List.of("n0"));
+        assertThat(NodeReadiness.findObstacle(cluster.getMetadata(), "n1", unreachable, restartMillis))
+                .isNull();
     }
 
     @Test

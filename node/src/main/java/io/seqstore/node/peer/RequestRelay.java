@@ -88,7 +88,10 @@ final class RequestRelay {
     private CompletableFuture<WireWriter> handleRequest(WireReader reader) {
         Header header = Header.readFrom(reader);
         long byteCount = REQUEST_OVERHEAD_BYTES + (long) reader.getRemainingBytes();
-        CompletableFuture<WireReader> response = pendingBytes.getAndAdd(byteCount) < maxPendingBytes
+        // Pending writes wait for the messages of replication, which are bounded by their connection. Pings keep the
+        // route.
+        boolean isExempt = header.kind() == Kind.MESSAGE || header.messageType() == MessageTypes.PING;
+        CompletableFuture<WireReader> response = pendingBytes.getAndAdd(byteCount) < maxPendingBytes || isExempt
                 ? peers.callNode(header.nodeName(), address -> forwardPayload(address, header, reader))
                 : CompletableFuture.failedFuture(
                         TransportException.ofUndelivered(StoreException.ofOverload("node [" + peers.getLocalNodeName()

@@ -202,10 +202,17 @@ class SilenceMonitorTest {
         TransportException refusal = awaitFailure(sendWrite("refused"));
         assertThat(refusal.getStatus()).isEqualTo(429);
         assertThat(refusal.isPossiblyDelivered()).isFalse();
+        // The pending write can depend on replication, and the route on pings.
+        assertThat(deliveries.take()).isEqualTo("accepted from first");
+        coordinator
+                .sendRequest("primary", Lane.DATA, MessageTypes.PING, new WireWriter(0), Duration.ofMinutes(1))
+                .join();
+        coordinator.sendReplicationFrame("primary", Lane.DATA, encodeText("acknowledgment"));
+        assertThat(deliveries.take()).isEqualTo("acknowledgment of coordinator from first");
         responsePermit.complete(null);
         accepted.join();
         sendWrite("later").join();
-        assertThat(deliveries).containsExactly("accepted from first", "later from first");
+        assertThat(deliveries).containsExactly("later from first");
     }
 
     /** Makes the silent socket a proxy of the primary. A connection stalls for good at its first large chunk, as TCP does at a lost segment. */

@@ -20,7 +20,7 @@ and can write without it. Working links gain one lookup in an empty map for each
 
 ## What remains
 
-A cut-off primary whose eligible copies have all restarted keeps its role, and its shard is red (links-6). Those copies report their files only while the shard has no primary. No fix was attempted.
+A cut-off primary whose eligible copies have all restarted keeps its role, and its shard is red (links-6). Those copies report their files only while the shard has no primary. [It has its own entry](links-6-restarted-copies-behind-a-cut-off-primary.md).
 
 ## Tests
 

@@ -87,8 +87,9 @@ final class PrimarySelector {
     }
 
     /**
-     * A primary that has lost every replica cannot tell which end of the links is broken, and the reports of all nodes can. The successor
-     * has not restarted, so its files are the admitted ones.
+     * A primary that has lost every replica cannot tell which end of the links is broken, and the reports of all nodes can. A successor
+     * that has not restarted has the admitted files. A restarted one must report its files, which it does only while there is no primary.
+     * Its disk must be proven: the old primary would otherwise be promoted alone, and be replaced again without end.
      */
     private ShardMetadata replaceCutOffPrimary(ShardMetadata shard) {
         ClusterMetadata metadata = editor.getMetadata();
@@ -97,18 +98,29 @@ final class PrimarySelector {
                 || !metadata.getNode(primary.nodeName()).linksImpaired()) {
             return shard;
         }
-        for (InSyncCopy successor : shard.eligibleCopies()) {
-            NodeMetadata node = metadata.getNode(successor.nodeName());
-            if (node.incarnation() == successor.incarnation()
-                    && !node.isImpaired()
-                    && !isLeaving(shard, node.name())
-                    && isPromotable(shard, requireNonNull(shard.findAssignedCopy(node.name())))) {
-                List<InSyncCopy> eligibleCopies = new ArrayList<>(shard.eligibleCopies());
-                eligibleCopies.set(eligibleCopies.indexOf(successor), primary);
-                return shard.withCandidates(List.of(successor), eligibleCopies).withPrimary(node.name());
-            }
+        InSyncCopy successor = shard.eligibleCopies().stream()
+                .filter(copy -> canSucceedCutOffPrimary(shard, copy))
+                .min(Comparator.comparing(this::hasRestarted))
+                .orElse(null);
+        if (successor == null) {
+            return shard;
         }
-        return shard;
+        List<InSyncCopy> eligibleCopies = new ArrayList<>(shard.eligibleCopies());
+        eligibleCopies.set(eligibleCopies.indexOf(successor), primary);
+        return shard.withCandidates(List.of(successor), eligibleCopies)
+                .withPrimary(hasRestarted(successor) ? null : successor.nodeName());
+    }
+
+    private boolean canSucceedCutOffPrimary(ShardMetadata shard, InSyncCopy eligibleCopy) {
+        AssignedCopy copy = requireNonNull(shard.findAssignedCopy(eligibleCopy.nodeName()));
+        return !getNode(copy).isImpaired()
+                && !isLeaving(shard, copy.nodeName())
+                && isPromotable(shard, copy)
+                && (!hasRestarted(eligibleCopy) || editor.getMetadata().isCopyProven(shard, copy));
+    }
+
+    private boolean hasRestarted(InSyncCopy copy) {
+        return editor.getMetadata().getNode(copy.nodeName()).incarnation() != copy.incarnation();
     }
 
     private ShardMetadata replacePrimary(ShardMetadata shard, PendingShard pending, long nowMillis) {
@@ -151,7 +163,9 @@ final class PrimarySelector {
         List<CopyReport> provenReports =
                 filterLive(listUsableReports(filterCopies(shard, copy -> metadata.isCopyProven(shard, copy)), pending));
         if (!provenReports.isEmpty()) {
-            return awaitsLiveNode(promotableCopies, pending, nowMillis) ? shard : promoteAmong(shard, provenReports);
+            return awaitsLiveNode(promotableCopies, pending, nowMillis)
+                    ? shard
+                    : promoteAmong(shard, preferUnimpairedLinks(provenReports));
         }
         List<AssignedCopy> trustedCopies = filterCopies(shard, copy -> metadata.isDiskTrusted(shard, copy));
         List<CopyReport> failedReports = streamReports(trustedCopies, pending)
@@ -280,6 +294,15 @@ final class PrimarySelector {
                 .filter(report ->
                         editor.getMetadata().getNode(report.nodeName()).isLive())
                 .toList();
+    }
+
+    /** A copy behind impaired links would delay the new term until it is removed. It stays a candidate. */
+    private List<CopyReport> preferUnimpairedLinks(List<CopyReport> reports) {
+        List<CopyReport> unimpairedReports = reports.stream()
+                .filter(report ->
+                        !editor.getMetadata().getNode(report.nodeName()).linksImpaired())
+                .toList();
+        return unimpairedReports.isEmpty() ? reports : unimpairedReports;
     }
 
     private boolean isPromotable(ShardMetadata shard, AssignedCopy copy) {

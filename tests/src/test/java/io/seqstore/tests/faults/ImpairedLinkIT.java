@@ -14,6 +14,8 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that reaches the controllers, but whose links to its replication peers are slow or broken. */
 class ImpairedLinkIT {
@@ -143,9 +145,10 @@ class ImpairedLinkIT {
         }
     }
 
-    /** A restarted copy reports its files only while its shard has no primary. */
-    @Test
-    void restartedCopySucceedsAPrimaryThatIsCutOff() throws Exception {
+    /** A copy on a rebooted host has no evidence that its disk is current, and cannot be compared with a primary that it does not reach. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedCopySucceedsAPrimaryThatIsCutOff(boolean rebooted) throws Exception {
         try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
             scenario.stopWorkload();
             JsonClient controller = scenario.cluster.getClient("controller-1");
@@ -153,21 +156,26 @@ class ImpairedLinkIT {
                     .put("/single", Map.of("settings", Map.of("number_of_shards", 1)))
                     .requireSuccess();
             scenario.cluster.waitForGreen();
+            controller.put("/single/_doc/acknowledged", "{}").requireSuccess();
             String primaryNode = scenario.cluster.findPrimaryNode("single", 0);
             String[] peers = scenario.getDataNodesExcept(primaryNode);
-            scenario.killNodes(peers);
+            if (rebooted) {
+                scenario.rebootHosts(peers);
+            } else {
+                scenario.killNodes(peers);
+            }
             scenario.blockBothWays(primaryNode, peers);
             scenario.launchNodes(peers);
             controller.get("/_cluster/health?wait_for_nodes=6&timeout=60s").requireSuccess();
+            BooleanSupplier tryWrite =
+                    () -> controller.post("/single/_doc?timeout=1s", "{}").isSuccessful();
 
-            expectFailure(
-                    "links-6",
-                    () -> waitUntil(
-                            "a write is acknowledged",
-                            Duration.ofSeconds(10),
-                            () -> controller
-                                    .post("/single/_doc?timeout=1s", "{}")
-                                    .isSuccessful()));
+            if (rebooted) {
+                expectFailure("links-6", () -> waitUntil("a write is acknowledged", Duration.ofSeconds(10), tryWrite));
+            } else {
+                waitUntil("a write is acknowledged", Duration.ofSeconds(10), tryWrite);
+            }
+            controller.get("/single/_doc/acknowledged").requireSuccess();
         }
     }
 

@@ -153,7 +153,13 @@ public final class Node implements AutoCloseable {
                 settings.get(NodeSettings.NODE_PROCESSORS));
         resources.push(getService);
         searchService = new SearchService(
-                settings, peers, shards.getLocalCopies(), indexingService, archivedShards, shards::isPausedAlone);
+                settings,
+                peers,
+                shards.getLocalCopies(),
+                indexingService,
+                archivedShards,
+                shards::isPausedAlone,
+                shards::isShortOfCapacity);
         resources.push(searchService);
         PrimaryWarmup warmup = new PrimaryWarmup(peers, shards.getLocalCopies(), indexingService, searchService);
         resources.push(warmup);

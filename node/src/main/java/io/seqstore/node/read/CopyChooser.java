@@ -37,6 +37,9 @@ public final class CopyChooser {
     /** A wait decays with this time constant, so that an avoided node is tried again. */
     private static final long DECAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** A node that has refused a search gets no retry of another node's refusal for this long. */
+    private static final long REFUSAL_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** More would each wait for a failed store in turn. */
     private static final int ARCHIVE_NODE_COUNT = 2;
 
@@ -80,6 +83,8 @@ public final class CopyChooser {
     private final Map<String, Wait> networkWaits = new HashMap<>();
     private final Map<NodeQueue, Wait> queueWaits = new HashMap<>();
     private final Map<NodeQueue, Integer> unansweredCounts = new HashMap<>();
+
+    private final Map<String, Long> refusalNanosByNode = new HashMap<>();
 
     /** When each copy was last chosen against the default order. */
     private final Map<Copy, Long> choiceNanos = new HashMap<>();
@@ -237,11 +242,22 @@ public final class CopyChooser {
         return offloader.isOffloaded(nodeName, nowNanos);
     }
 
+    /** Notes that the node had a full queue, or was not idle for a retry. */
+    public synchronized void recordRefusal(String nodeName, long nowNanos) {
+        refusalNanosByNode.put(nodeName, nowNanos);
+    }
+
+    public synchronized boolean hasRecentRefusal(String nodeName, long nowNanos) {
+        Long refusalNanos = refusalNanosByNode.get(nodeName);
+        return refusalNanos != null && nowNanos - refusalNanos < REFUSAL_BACKOFF_NANOS;
+    }
+
     /** Forgets what no longer affects a choice. */
     public synchronized void removeExpiredEntries(long nowNanos) {
         Predicate<Wait> isExpired =
                 wait -> nowNanos - wait.updateNanos > DECAY_NANOS && wait.getNanos(nowNanos) < MIN_WAIT_NANOS;
         offloader.removeExpiredEntries(nowNanos);
+        refusalNanosByNode.values().removeIf(refusalNanos -> nowNanos - refusalNanos >= REFUSAL_BACKOFF_NANOS);
         networkWaits.values().removeIf(isExpired);
         queueWaits.values().removeIf(isExpired);
         choiceNanos.values().removeIf(chosenNanos -> nowNanos - chosenNanos >= WARM_NANOS);

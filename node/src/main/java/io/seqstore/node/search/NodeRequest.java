@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param viewTimeout how long a shard may wait for a view that is recent enough
  * @param lender the point in time whose views the new context reads
  * @param awaitsReindexing whether a view is recent enough only after its untyped values have been indexed again
+ * @param requiresIdleNode whether a busy node refuses the request, which a full queue has refused before. Releases before 0.5.0 ignore it.
  */
 record NodeRequest(
         long contextId,
@@ -22,7 +23,8 @@ record NodeRequest(
         Duration timeout,
         Duration viewTimeout,
         @Nullable Lender lender,
-        boolean awaitsReindexing) {
+        boolean awaitsReindexing,
+        boolean requiresIdleNode) {
     /** @param keepAliveMillis -1 keeps the previous value */
     record Lender(long contextId, long keepAliveMillis) {}
 
@@ -43,6 +45,7 @@ record NodeRequest(
                 Duration.ofMillis(reader.readVarLong()),
                 Duration.ofMillis(reader.readVarLong()),
                 reader.readBoolean() ? new Lender(reader.readLong(), reader.readSignedVarLong()) : null,
+                reader.hasRemaining() && reader.readBoolean(),
                 reader.hasRemaining() && reader.readBoolean());
     }
 
@@ -60,6 +63,6 @@ record NodeRequest(
         if (lender != null) {
             writer.writeLong(lender.contextId).writeSignedVarLong(lender.keepAliveMillis);
         }
-        writer.writeBoolean(awaitsReindexing);
+        writer.writeBoolean(awaitsReindexing).writeBoolean(requiresIdleNode);
     }
 }

@@ -26,6 +26,11 @@ final class SearchContexts {
         void close();
     }
 
+    /** The caller may know the indices only by an alias, so they are not named. Other releases send and compare the same text. */
+    private static final String FULL_QUEUE_REASON =
+            "the searched indices have as many searches waiting on this node as [" + SearchSettings.QUEUE_SIZE.key()
+                    + "] leaves for other indices";
+
     private final Map<Long, SearchContext> contexts = new ConcurrentHashMap<>();
     private final int maxContextCount;
     private final SearchTask.Budget budget;
@@ -56,6 +61,15 @@ final class SearchContexts {
                 404, "search_context_missing_exception", "No search context found for id [" + id + "]");
     }
 
+    static StoreException createFullQueueError() {
+        return StoreException.ofOverload(FULL_QUEUE_REASON);
+    }
+
+    /** The error has the type of the memory limits, which clients know, so only its reason identifies it. */
+    static boolean isFullQueueError(StoreException error) {
+        return FULL_QUEUE_REASON.equals(error.getReason());
+    }
+
     long getReservedBytes() {
         return budget.getReservedBytes();
     }
@@ -67,11 +81,14 @@ final class SearchContexts {
     /** Admits one request. Throws status 429 if its share already has as many as the queue has room for. */
     Reservation reserveQueuePosition(String shareKey) {
         if (!queueQuota.tryAcquireShare(shareKey, 1)) {
-            // The caller may know the indices only by an alias, so they are not named.
-            throw StoreException.ofOverload("the searched indices have as many searches waiting on this node as ["
-                    + SearchSettings.QUEUE_SIZE.key() + "] leaves for other indices");
+            throw createFullQueueError();
         }
         return () -> queueQuota.releaseShare(shareKey, 1);
+    }
+
+    /** Returns the number of requests that wait or run. */
+    long getRequestCount() {
+        return queueQuota.getTotalAmount();
     }
 
     int getOpenCount() {

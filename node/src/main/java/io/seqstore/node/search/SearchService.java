@@ -94,7 +94,8 @@ public final class SearchService implements AutoCloseable {
             LocalCopies copies,
             IndexingService indexing,
             ArchivedShards archives,
-            BooleanSupplier isPausedAlone) {
+            BooleanSupplier isPausedAlone,
+            BooleanSupplier isShortOfCapacity) {
         long memoryLimit = settings.get(SearchSettings.MEMORY_LIMIT);
         int maxScrollCount = settings.get(SearchSettings.MAX_OPEN_SCROLLS);
         this.peers = peers;
@@ -104,10 +105,8 @@ public final class SearchService implements AutoCloseable {
                 settings.get(SearchSettings.QUEUE_SIZE),
                 maxScrollCount,
                 memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit);
-        scheduler = new SearchScheduler(
-                Math.max(2, settings.get(NodeSettings.NODE_PROCESSORS)),
-                contexts::isMemoryScarce,
-                statistics::recordCpuTime);
+        int slotCount = Math.max(2, settings.get(NodeSettings.NODE_PROCESSORS));
+        scheduler = new SearchScheduler(slotCount, contexts::isMemoryScarce, statistics::recordCpuTime);
         int archiveSlotCount = Math.max(2, settings.get(NodeSettings.NODE_PROCESSORS) / 2);
         archiveScheduler = new SearchScheduler(
                 new FairQueue(archiveSlotCount, () -> archives.isCacheOverfull() ? 0 : MAX_STARTED_ARCHIVE_JOBS),
@@ -140,7 +139,11 @@ public final class SearchService implements AutoCloseable {
                 contexts,
                 scheduler,
                 new SearchAdmission(System.nanoTime()),
-                isPausedAlone);
+                isPausedAlone,
+                // A request that waits for its view holds no slot, but costs indexing.
+                () -> contexts.getRequestCount() < slotCount
+                        && scheduler.hasFreeSlot()
+                        && !isShortOfCapacity.getAsBoolean());
         pointsInTime = new PointsInTime(peers, chooser, runner);
         QueryHandler queryHandler = new QueryHandler(runner, peers::getMetadata, statistics);
         SearchMessage.QUERY.registerHandler(peers, queryHandler::handleQuery);

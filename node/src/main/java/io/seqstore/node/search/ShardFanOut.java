@@ -1,8 +1,10 @@
 package io.seqstore.node.search;
 
 import io.seqstore.common.DiskBudget;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
@@ -51,9 +53,14 @@ abstract class ShardFanOut {
 
         /** The refusals because of values that await their type. Attempts after the first such refusal wait for that. */
         int undecidedCount;
+
+        /** Once set, each remaining copy is asked at most once, and only an idle node accepts. */
+        @Nullable
+        ShardFailure fullQueueFailure;
     }
 
-    private record Destination(String nodeName, Duration viewTimeout, boolean awaitsReindexing) {}
+    private record Destination(
+            String nodeName, Duration viewTimeout, boolean awaitsReindexing, boolean requiresIdleNode) {}
 
     private final Peers peers;
     private final CopyChooser chooser;
@@ -116,7 +123,7 @@ abstract class ShardFanOut {
 
     /** Reads the views of an existing context. No other copy can replace those. */
     final void addContext(String nodeName, long contextId, List<ShardTarget> targets) {
-        sendRequest(nodeName, new NodeRequest(contextId, true, targets, timeout, Duration.ZERO, null, false));
+        sendRequest(nodeName, new NodeRequest(contextId, true, targets, timeout, Duration.ZERO, null, false, false));
     }
 
     /** Reads the views of a point in time through a new context, so that its searches can run concurrently. */
@@ -124,7 +131,14 @@ abstract class ShardFanOut {
         sendRequest(
                 nodeName,
                 new NodeRequest(
-                        ThreadLocalRandom.current().nextLong(), false, targets, timeout, Duration.ZERO, lender, false));
+                        ThreadLocalRandom.current().nextLong(),
+                        false,
+                        targets,
+                        timeout,
+                        Duration.ZERO,
+                        lender,
+                        false,
+                        false));
     }
 
     /** Blocks until every shard has succeeded or finally failed. */
@@ -171,7 +185,8 @@ abstract class ShardFanOut {
                         timeout.minus(getElapsedTime()),
                         destination.viewTimeout,
                         null,
-                        destination.awaitsReindexing)));
+                        destination.awaitsReindexing,
+                        destination.requiresIdleNode)));
     }
 
     /** An index that is being restored answers no query. The restore itself sends the other messages. */
@@ -200,7 +215,16 @@ abstract class ShardFanOut {
                     new ShardFailure(target, lastFailure.nodeName(), SearchTask.createTimeoutError(timeout)));
             return true;
         }
-        if (nodeName == null || attemptCount > 0) {
+        if (attempts.fullQueueFailure != null) {
+            nodeName = candidates.stream()
+                    .filter(name -> !attempts.nodeNames.contains(name) && mayBeIdle(name))
+                    .findFirst()
+                    .orElse(null);
+            if (nodeName == null) {
+                recordFinalFailure(attempts.fullQueueFailure);
+                return true;
+            }
+        } else if (nodeName == null || attemptCount > 0) {
             String errorType = lastFailure == null ? "" : lastFailure.error().getType();
             boolean isIndexing = errorType.equals(ViewFields.UNDECIDED_ERROR_TYPE)
                     ? attempts.undecidedCount == 1 && nodeName != null
@@ -235,9 +259,17 @@ abstract class ShardFanOut {
                 ? SHORT_VIEW_TIMEOUT
                 : awaitsReindexing ? timeout : LONG_VIEW_TIMEOUT;
         assignments
-                .computeIfAbsent(new Destination(nodeName, viewTimeout, awaitsReindexing), _ -> new ArrayList<>())
+                .computeIfAbsent(
+                        new Destination(nodeName, viewTimeout, awaitsReindexing, attempts.fullQueueFailure != null),
+                        _ -> new ArrayList<>())
                 .add(target);
         return true;
+    }
+
+    /** A node of an earlier release would accept the retry although it is busy. */
+    private boolean mayBeIdle(String nodeName) {
+        return !chooser.hasRecentRefusal(nodeName, System.nanoTime())
+                && FeatureLevels.isSupportedByNode(peers.getMetadata(), nodeName, Release.FEATURE_LEVEL_0_5_0);
     }
 
     private void sendRequest(String nodeName, NodeRequest request) {
@@ -293,8 +325,13 @@ abstract class ShardFanOut {
     }
 
     private void handleFailure(PendingResponses.Exchange<NodeRequest> exchange, ShardFailure failure) {
+        boolean isQueueFull = SearchContexts.isFullQueueError(failure.error());
+        if (isQueueFull) {
+            chooser.recordRefusal(exchange.nodeName(), System.nanoTime());
+        }
         // A data node can learn of an index deletion first. The retries end when this node has learned of it too.
-        boolean isRetryable = failure.error().getStatus() >= 500
+        boolean isRetryable = isQueueFull
+                || failure.error().getStatus() >= 500
                 || failure.error().getType().equals("index_not_found_exception")
                 || failure.error().getType().equals(DiskBudget.NO_CACHE_SPACE_ERROR_TYPE)
                 // While all nodes are busy, another copy would only add its indexing.
@@ -311,6 +348,9 @@ abstract class ShardFanOut {
             attempts.nodeNames.add(exchange.nodeName());
         }
         attempts.lastFailure = failure;
+        if (isQueueFull && attempts.fullQueueFailure == null) {
+            attempts.fullQueueFailure = failure;
+        }
         if (failure.error().getType().equals(ViewFields.UNDECIDED_ERROR_TYPE)) {
             attempts.undecidedCount++;
         }

@@ -36,7 +36,8 @@ record ShardRunner(
         SearchContexts contexts,
         SearchScheduler scheduler,
         SearchAdmission admission,
-        BooleanSupplier isPausedAlone) {
+        BooleanSupplier isPausedAlone,
+        BooleanSupplier isIdle) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardRunner.class);
     private static final Duration PAUSE_POLL_INTERVAL = Duration.ofMillis(HealthPolicy.SAMPLE_INTERVAL_MILLIS);
 
@@ -67,6 +68,9 @@ record ShardRunner(
     void handleRequest(InboundMessage message, OperationFactory factory) {
         WireReader payload = message.getPayload();
         NodeRequest request = NodeRequest.readFrom(payload);
+        if (request.requiresIdleNode() && !isIdle.getAsBoolean()) {
+            throw SearchContexts.createFullQueueError();
+        }
         String shareKey = ShardTarget.getShareKey(views.metadata().get(), request.targets());
         SearchTask task = contexts.createTask(request.timeout());
         SearchContexts.Reservation queuePosition = contexts.reserveQueuePosition(shareKey);

@@ -47,6 +47,10 @@ public final class SharedQuota {
         return hasRoom;
     }
 
+    synchronized long getTotalAmount() {
+        return totalAmount;
+    }
+
     public synchronized void releaseShare(String owner, long amount) {
         addAmount(owner, -amount);
     }

@@ -209,6 +209,11 @@ public final class ShardRuntime implements Closeable {
         return health.isPausedAlone();
     }
 
+    /** See {@link HealthMonitor#isShortOfCapacity}. */
+    public boolean isShortOfCapacity() {
+        return health.isShortOfCapacity();
+    }
+
     public PressureMonitor getPressureMonitor() {
         return pressure;
     }

@@ -76,6 +76,16 @@ class CopyChooserTest {
     }
 
     @Test
+    void refusalExpiresAfterASecond() {
+        chooser.recordRefusal("a", 0);
+        chooser.removeExpiredEntries(999 * MILLISECOND);
+
+        assertThat(chooser.hasRecentRefusal("a", 999 * MILLISECOND)).isTrue();
+        assertThat(chooser.hasRecentRefusal("b", 999 * MILLISECOND)).isFalse();
+        assertThat(chooser.hasRecentRefusal("a", 1_000 * MILLISECOND)).isFalse();
+    }
+
+    @Test
     void ordersBySilenceThenPreferenceThenSearchReadinessThenRole() {
         assertThat(chooseCopies(chooser, 0)).isEqualTo("bac");
         behindNodes = Set.of("b");

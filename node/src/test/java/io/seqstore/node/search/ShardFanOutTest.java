@@ -58,6 +58,7 @@ class ShardFanOutTest {
     private final Map<String, Transport> transports = new TreeMap<>();
     private final Queue<Supplier<ShardFailure>> failures = new ConcurrentLinkedQueue<>();
     private final List<String> askedNodes = new CopyOnWriteArrayList<>();
+    private final List<Boolean> idleRequirements = new CopyOnWriteArrayList<>();
     private final CopyChooser chooser = new CopyChooser(_ -> false);
 
     @BeforeEach
@@ -68,6 +69,7 @@ class ShardFanOutTest {
             transports.put(name, transport);
             transport.registerHandler(MessageTypes.QUERY, message -> {
                 askedNodes.add(name);
+                idleRequirements.add(NodeRequest.readFrom(message.getPayload()).requiresIdleNode());
                 message.respond(new WireWriter()
                         .writeCollection(
                                 Stream.ofNullable(failures.poll())
@@ -165,5 +167,64 @@ class ShardFanOutTest {
         });
 
         assertThat(searchShard(Preference.DEFAULT)).containsExactly("primary", "replica");
+    }
+
+    private void addFullQueueRefusal() {
+        failures.add(() -> {
+            throw SearchContexts.createFullQueueError();
+        });
+    }
+
+    private void assertSearchGetsFullQueueError() {
+        assertThatThrownBy(() -> searchShard(Preference.DEFAULT))
+                .isInstanceOfSatisfying(
+                        StoreException.class,
+                        error -> assertThat(SearchContexts.isFullQueueError(error))
+                                .isTrue());
+    }
+
+    @Test
+    void fullQueueIsRetriedOnACopyThatMustBeIdle() throws InterruptedException {
+        addFullQueueRefusal();
+
+        assertThat(searchShard(Preference.DEFAULT)).containsExactly("primary", "replica");
+        assertThat(idleRequirements).containsExactly(false, true);
+    }
+
+    @Test
+    void fullQueueFailsTheSearchOnceEachCopyHasRefused() {
+        addFullQueueRefusal();
+        addFullQueueRefusal();
+
+        assertSearchGetsFullQueueError();
+        assertThat(askedNodes).containsExactly("primary", "replica");
+    }
+
+    @Test
+    void fullQueueIsReportedIfTheRetryFailsOtherwise() {
+        addFullQueueRefusal();
+        failures.add(() -> new ShardFailure(TARGET, "replica", notReadyError));
+
+        assertSearchGetsFullQueueError();
+        assertThat(askedNodes).containsExactly("primary", "replica");
+    }
+
+    @Test
+    void fullQueueIsNotRetriedOnANodeThatHasJustRefused() {
+        chooser.recordRefusal("replica", System.nanoTime() + TIMEOUT.toNanos());
+        addFullQueueRefusal();
+
+        assertSearchGetsFullQueueError();
+        assertThat(askedNodes).containsExactly("primary");
+    }
+
+    @Test
+    void exceededMemoryLimitIsNotRetried() {
+        failures.add(() -> {
+            throw StoreException.ofOverload("the search exceeds [search.memory_limit]");
+        });
+
+        assertThatThrownBy(() -> searchShard(Preference.DEFAULT)).hasMessageContaining("search.memory_limit");
+        assertThat(askedNodes).containsExactly("primary");
     }
 }

@@ -74,6 +74,39 @@ class InterruptedSearchIT {
         }
     }
 
+    /** The blocked indexing of the primary keeps one search in its queue, which has one position for the index. */
+    @Test
+    void idleReplicaServesASearchThatAFullQueueRefuses(@TempDir Path directory) throws Exception {
+        NodeFaults faults = new NodeFaults(directory);
+        try (TestCluster cluster = TestCluster.builder(3)
+                .withSetting("search.queue_size", "2")
+                .withJvmOption(faults.installAgent())
+                .start()) {
+            SampleLogs.createIndex(cluster, "logs", "{\"number_of_shards\":1}", 0, 10);
+            cluster.waitForGreen();
+            String primaryNode = cluster.findPrimaryNode("logs", 0);
+            JsonClient client = cluster.getClient(primaryNode);
+            String primaryPath = "/logs/_count?preference=_only_nodes:" + primaryNode;
+            try (var _ = faults.stallAtStage("index.before_extension", primaryNode)) {
+                client.put("/logs/_doc/new", "{}").requireSuccess();
+                client.put("/logs/_settings", Map.of("refresh_interval", "1ms")).requireSuccess();
+
+                waitUntil("a replica answers while the primary's queue is full", () -> {
+                    // Takes the position again if the previous search has timed out.
+                    var _ = CompletableFuture.runAsync(() -> client.get(primaryPath), Thread::startVirtualThread);
+                    if (SearchMemoryIT.readMetric(client, "seqstore_search_open_contexts") == 0) {
+                        return false;
+                    }
+                    // A custom preference always asks the primary first.
+                    JsonResponse response = client.get("/logs/_count?preference=session");
+                    return response.isSuccessful()
+                            && response.requireSuccess().path("count").asInt() == 11
+                            && SearchMemoryIT.readMetric(client, "seqstore_search_open_contexts") == 1;
+                });
+            }
+        }
+    }
+
     /** The blocked indexing of node-2 keeps a coordinator between the query and the fetch of node-1's shard. */
     @Test
     void releasesTheSearchesOfAKilledOrPausedCoordinator(@TempDir Path directory) throws Exception {

@@ -146,7 +146,7 @@ public final class SearchScheduler implements AutoCloseable {
         return queue.getWaitingRequestCount();
     }
 
-    private synchronized boolean hasFreeSlot() {
+    public synchronized boolean hasFreeSlot() {
         return queue.hasFreeSlot();
     }
 

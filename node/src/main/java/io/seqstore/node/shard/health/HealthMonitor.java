@@ -127,6 +127,11 @@ public final class HealthMonitor implements AutoCloseable {
         return decision.pausedAlone();
     }
 
+    /** See {@link Decision#shortOfCapacity}. */
+    public boolean isShortOfCapacity() {
+        return decision.shortOfCapacity();
+    }
+
     @Override
     public void close() {
         thread.shutdown();

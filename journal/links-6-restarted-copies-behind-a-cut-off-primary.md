@@ -29,3 +29,4 @@ Comparing the copy with the checkpoint that the primary has recorded might prove
 ## Tests
 
 `CutOffPrimaryScenarioTest`, with a stale, an erased and an old copy, and `ImpairedLinkIT#restartedCopySucceedsAPrimaryThatIsCutOff`, whose rebooted case is an expected failure.
+Of 6,044 new seeds all passed, but none reached the new rule. With a patch that applied it to every primary, impaired or not, 7,431 others passed, of which 1,124 reached it.

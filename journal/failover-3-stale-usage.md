@@ -8,4 +8,4 @@
 
 **Cost.** `_stats` confirms the metadata while it collects the copies, and so takes up to 3 s without a quorum. The sections `docs` and `indexing` are still sums over the copies that answered.
 
-**Test.** `KnownOutageBugsIT.reportsNoStaleUsageOnACutOffNode`.
+**Test.** `IsolatedNodeUsageIT.reportsNoStaleUsageOnACutOffNode`.

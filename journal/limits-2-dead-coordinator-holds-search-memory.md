@@ -10,4 +10,4 @@ Scrolls and points in time keep their views, because they outlast a connection, 
 
 **Cost.** A coordinator that is only cut off from the controllers repeats the requests that were running when it became absent.
 
-**Test.** `InterruptedSearchIT.releasesTheSearchesOfAKilledOrPausedCoordinator`, which replaces the expected failure in `KnownOutageBugsIT`.
+**Test.** `InterruptedSearchIT.releasesTheSearchesOfAKilledOrPausedCoordinator`, which replaces an expected failure.

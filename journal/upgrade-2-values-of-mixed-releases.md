@@ -18,4 +18,4 @@ The unit changes once, when the last node is upgraded.
 
 **Cost.** Meanwhile these fields use no value ranges of segments, and a `date_histogram` on such a timestamp is as wrong as in 0.3.0.
 
-**Test.** `KnownUpgradeBugsIT.mergesDynamicFieldsOfBothReleases`.
+**Test.** `UnfinalizedUpgradeIT.mergesDynamicFieldsOfBothReleases`.

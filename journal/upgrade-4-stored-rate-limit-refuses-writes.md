@@ -8,4 +8,4 @@
 
 **Cost.** A limit that is set during an upgrade does not apply to the primaries on nodes of 0.3.0. `index.lifecycle.data_stream.enabled` in a template of 0.1.0 or 0.2.0 still fails; Elasticsearch has no such setting.
 
-**Test.** `KnownUpgradeBugsIT.writesUnderAStoredRateLimitAndRollsAnAliasFilterBack`. `RestoreFeatureLevelIT` now expects the key to be restored.
+**Test.** `UnfinalizedUpgradeIT.writesUnderAStoredRateLimitAndRollsAnAliasFilterBack`. `RestoreFeatureLevelIT` now expects the key to be restored.

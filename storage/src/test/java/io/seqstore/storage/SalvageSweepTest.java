@@ -305,6 +305,46 @@ class SalvageSweepTest {
         assertThat(damageReports).singleElement().asString().startsWith("rebuilt the metadata");
     }
 
+    /** Expected to fail. */
+    @Test
+    void twoDamagedSectorsOfABlockLoseNothing() throws IOException {
+        test.storage.setFeatureLevel(() -> BatchParity.FEATURE_LEVEL);
+        sealDocuments(Layout.COLUMNS_WITH_CLIENT_IDS, 2000);
+        byte[] content = intactContent.clone();
+        int sectorIndex =
+                Math.ceilDiv(FileFormat.HEADER_BYTES + sealedBatch.getMetadataLength(), BatchParity.SECTOR_BYTES);
+        int start = sectorIndex * BatchParity.SECTOR_BYTES;
+        Arrays.fill(content, start, start + BatchParity.SECTOR_BYTES, (byte) 0);
+        assertThat(verifySalvage(content, "one sector")).isZero();
+
+        Arrays.fill(content, start, start + 2 * BatchParity.SECTOR_BYTES, (byte) 0);
+        int lossCount = verifySalvage(content, "two sectors");
+
+        assertThatThrownBy(() -> assertThat(lossCount).isZero(), "known bug open-4 no longer shows")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /** Expected to fail. */
+    @Test
+    void textInPlaceOfARoutingValueIsNotExported() throws IOException {
+        sealDocuments(Layout.COLUMNS_WITH_ROUTING, 800);
+        byte[] content = intactContent.clone();
+        int start = new String(content, ISO_8859_1).indexOf(sealedBatch.getRouting(0));
+        Arrays.fill(content, start, start + 8, (byte) 'x');
+        verifySalvage(content, "text");
+
+        do {
+            for (int position = start; position < start + 8; position++) {
+                content[position] = (byte) test.random.nextInt('a', 'z' + 1);
+            }
+            forgeOneByteSyndrome(content, start, start + 8);
+        } while (!new String(content, start, 8, ISO_8859_1).matches("\\p{Print}*"));
+
+        assertThatThrownBy(() -> verifySalvage(content, "forged text"), "known bug salvage-value no longer shows")
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContainingAll("forged text", "routing=" + sealedBatch.getRouting(0));
+    }
+
     private int findFirstIdOffset() {
         return new String(intactContent, ISO_8859_1).indexOf(sealedBatch.getId(0));
     }

@@ -1,6 +1,7 @@
 package io.seqstore.node.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.Release;
 import io.seqstore.common.metadata.IndexArchive;
@@ -20,6 +21,8 @@ import java.util.Map;
 import java.util.UUID;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
+import org.assertj.core.api.AbstractThrowableAssert;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -53,8 +56,60 @@ class StoreFaultTest {
     @ParameterizedTest
     @EnumSource
     void deletionKeepsOtherSnapshotsAndALaterOneOfItsName(Kind kind) throws IOException {
+        checkDeletionOfAReusedName(kind, Release.FEATURE_LEVEL_0_5_0);
+    }
+
+    @Test
+    void deletionBelowLevel4KeepsALaterSnapshotOfItsName() throws IOException {
+        checkDeletionOfAReusedName(Kind.DIRECTORY, Release.FEATURE_LEVEL_0_4_0);
+
+        expectFailure("archive-5", () -> checkDeletionOfAReusedName(Kind.BUCKET, Release.FEATURE_LEVEL_0_4_0))
+                .hasMessageStartingWith("fault=PAUSE");
+    }
+
+    @Test
+    void deletionKeepsTheFilesOfASnapshotThatListingsOmit() throws IOException {
+        Scenario scenario = new Scenario(new ArchiveModel(Kind.BUCKET, directory));
+        List.of("a", "b", "omitted").forEach(scenario::takeSnapshot);
+        assertThat(scenario.deleteSnapshot("a")).isTrue();
+        scenario.checkSnapshots();
+
+        scenario.model.faults.filterListings(key -> !key.contains("omitted"));
+        scenario.deleteSnapshot("b");
+        scenario.model.faults.filterListings(_ -> true);
+
+        expectFailure("omitted-snapshot", scenario::checkSnapshots).hasMessageContaining(".batches");
+    }
+
+    @Test
+    void snapshotStaysDuringARestoreWithReadOnlyCredentials() throws IOException {
+        assertThat(tryDeleteDuringRestore(/* isReadOnly= */ false)).isFalse();
+
+        boolean isDeleted = tryDeleteDuringRestore(/* isReadOnly= */ true);
+
+        expectFailure("read-only-restore", () -> assertThat(isDeleted).isFalse());
+    }
+
+    private boolean tryDeleteDuringRestore(boolean isReadOnly) throws IOException {
+        Scenario scenario = new Scenario(new ArchiveModel(Kind.BUCKET, directory));
+        scenario.takeSnapshot("a");
+        scenario.model.faults.setReadOnly(isReadOnly);
+        new RestorePins(scenario.repository, "a").tryCreatePin("elsewhere", "restore");
+        try (var _ = scenario.repository.acquireRestoreLock(scenario.repository.readSnapshot("a"))) {
+            scenario.model.faults.setReadOnly(false);
+            return scenario.tryDeleteSnapshot("a");
+        }
+    }
+
+    private static AbstractThrowableAssert<?, ?> expectFailure(String bugId, ThrowingCallable mainAssertion) {
+        return assertThatThrownBy(mainAssertion, "known bug %s no longer shows", bugId)
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private void checkDeletionOfAReusedName(Kind kind, int featureLevel) throws IOException {
         injectEachFault(
                 kind,
+                featureLevel,
                 scenario -> List.of("a", "b", "c", "d").forEach(scenario::takeSnapshot),
                 scenario -> scenario.deleteSnapshot("a"),
                 scenario -> {

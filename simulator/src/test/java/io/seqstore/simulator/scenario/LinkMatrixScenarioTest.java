@@ -2,8 +2,12 @@ package io.seqstore.simulator.scenario;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.Release;
 import io.seqstore.common.metadata.ClusterHealth;
+import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.NodeReadiness;
 import io.seqstore.simulator.cluster.ClusterSpec;
@@ -172,6 +176,46 @@ class LinkMatrixScenarioTest {
         @Override
         ClusterSpec getSpec() {
             return createMatrixSpec(0, 1);
+        }
+    }
+
+    /** A registered node of release 0.4.0 keeps the feature level at 3. {@link WithoutReplicas} is the control at level 4. */
+    @Nested
+    class BelowLevelFour extends BrokenLinkScenarioTest.LinkScenario {
+        @Override
+        ClusterSpec getSpec() {
+            return MatrixScenario.createMatrixSpec(0, 1);
+        }
+
+        @Override
+        List<NodeDescriptor> listExternalNodes() {
+            var endpoint = new Endpoint("coordinator", 9300);
+            var release = new Release("0.4.0", Release.FEATURE_LEVEL_0_3_0, Release.FEATURE_LEVEL_0_4_0);
+            return List.of(
+                    new NodeDescriptor("coordinator", "rack", "host", endpoint, endpoint, false, false, release));
+        }
+
+        /** Expected to fail. */
+        @Test
+        void shardThatNoNodeReachesIsRed() {
+            SimulatedRoutes routes = MatrixScenario.getRoutes(replicaA);
+            CompletableFuture<Boolean> control = routes.sendBulkRequest(primary.getName());
+            scheduler.runFor(2_000);
+            assertThat(control).isCompletedWithValue(true);
+
+            List.of(replicaA, replicaB).forEach(node -> network.dropLargePackets(node.getName(), primary.getName()));
+            scheduler.scheduleRepeatedly(500, () -> {
+                var _ = routes.sendBulkRequest(primary.getName());
+                return true;
+            });
+            scheduler.runFor(20_000);
+
+            assertThat(routes.getUnreachablePeers().nodeNames()).contains(primary.getName());
+            ClusterHealth.Status status = getHealth(getShard());
+            assertThatThrownBy(
+                            () -> assertThat(status).isEqualTo(ClusterHealth.Status.RED),
+                            "known bug links-3 no longer shows")
+                    .isInstanceOf(AssertionError.class);
         }
     }
 

@@ -2,6 +2,7 @@ package io.seqstore.tests.cli;
 
 import static io.seqstore.tests.Polling.waitUntil;
 import static io.seqstore.tests.cli.CommandResult.runSeqstore;
+import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
@@ -10,6 +11,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.tests.rest.RestChecker;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -127,6 +129,44 @@ class LostResponseIT {
             client.delete("/_cluster/drain/node-1").requireSuccess();
             cluster.waitForGreen();
         }
+    }
+
+    @Test
+    void ingestStoresNoDuplicateUnderAnIdThatVaries() throws Exception {
+        ingestWithDerivedId("constant-id", "{{{message}}}", "constant").requireStatus(0);
+        assertThat(countDocuments("constant-id")).isOne();
+        proxy.stop(0);
+
+        ingestWithDerivedId("varying-id", "{{{_ingest.timestamp}}}", "constant").requireStatus(0);
+
+        int documentCount = countDocuments("varying-id");
+        expectFailure("varying-id", () -> assertThat(documentCount).isOne());
+    }
+
+    @Test
+    void ingestRecognizesAStoredLineWhoseOutputVaries() throws Exception {
+        ingestWithDerivedId("constant-output", "{{{message}}}", "constant").requireStatus(0);
+        proxy.stop(0);
+
+        CommandResult result = ingestWithDerivedId("varying-output", "{{{message}}}", "{{{_ingest.timestamp}}}");
+
+        assertThat(countDocuments("varying-output")).isOne();
+        expectFailure("varying-output", () -> assertThat(result.output()).doesNotContain("id_conflict_exception"));
+    }
+
+    /** Loses the response that stores the only line, whose pipeline sets {@code _id} and {@code output} from the templates. */
+    private CommandResult ingestWithDerivedId(String name, String idTemplate, String outputTemplate) throws Exception {
+        RestChecker rest = new RestChecker(client);
+        rest.sendRequest(
+                "PUT /_ingest/pipeline/%s {'processors':[{'set':{'field':'_id','value':'%s'}},{'set':{'field':'output','value':'%s'}}]}"
+                        .formatted(name, idTemplate, outputTemplate));
+        rest.sendRequest("PUT /%1$s-1 {'aliases':{'%1$s':{}},'settings':{'default_pipeline':'%1$s'}}".formatted(name));
+        isResponseLost.set(false);
+        String url = startProxy(request -> request.contains("/_bulk") && countDocuments(name) > 0);
+        Path file = Files.writeString(directory.resolve("app.log"), "login\n");
+        CommandResult result = runSeqstore("ingest", url, "--index=" + name, file.toString());
+        assertThat(isResponseLost).isTrue();
+        return result;
     }
 
     /** Loses the response to the first bulk that stores lines. */

@@ -3,6 +3,7 @@ package io.seqstore.tests.faults;
 import static io.seqstore.tests.Polling.retryUntilSuccess;
 import static io.seqstore.tests.Polling.waitUntil;
 import static io.seqstore.tests.cli.CommandResult.runSeqstore;
+import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -277,6 +278,42 @@ class MetadataLossIT {
     /** The erased {@code node-2} and {@code node-3}, which missed the revocation, are most data nodes. */
     @Test
     void erasedDiskDoesNotOutvoteTheLastRecordOfARevocation(@TempDir Path directory) throws Exception {
+        runAfterARevocation(directory, (cluster, user) -> {
+            replaceMachines(cluster, "controller-1", "controller-2", "node-2");
+            cluster.startNodes("controller-1", "controller-2", "controller-3", "node-2", "node-3");
+
+            acceptLoss(cluster);
+
+            Polling.waitUntil("only the report of node-1 is missing", () -> {
+                JsonResponse response = user.get("/");
+                assertThat(response.status()).isNotEqualTo(200);
+                return response.text().contains("start or remove the nodes [node-1]");
+            });
+            cluster.startNodes("node-1");
+            Polling.waitUntil("the user is deleted", () -> user.get("/").status() == 401);
+        });
+    }
+
+    @Test
+    void revocationSurvivesTheLossOfEveryDiskThatConfirmedIt(@TempDir Path directory) throws Exception {
+        runAfterARevocation(directory, (cluster, user) -> {
+            replaceMachines(cluster, "controller-1", "controller-2", "node-1", "node-2");
+            cluster.startNodes("controller-1", "controller-2", "controller-3", "node-1", "node-2", "node-3");
+
+            acceptLoss(cluster);
+
+            Polling.waitUntil("credentials are decided", () -> user.get("/").status() != 503);
+            int status = user.get("/").status();
+            expectFailure("open-38", () -> assertThat(status).isEqualTo(401));
+        });
+    }
+
+    private interface RevocationCheck {
+        void checkRevocation(TestCluster cluster, JsonClient deletedUser) throws Exception;
+    }
+
+    /** Every node is killed when {@code check} starts. Only {@code controller-3} and {@code node-3} have missed the revocation. */
+    private static void runAfterARevocation(Path directory, RevocationCheck check) throws Exception {
         Path securityDirectory = directory.resolve("security");
         String[] names = {"controller-1", "controller-2", "controller-3", "node-1", "node-2", "node-3"};
         runSeqstore(Stream.concat(
@@ -304,18 +341,7 @@ class MetadataLossIT {
                     "the revocation succeeds",
                     () -> admin.delete("/_security/user/deleted").status() != 503);
             cluster.killNodes("node-1", "node-2", "controller-1", "controller-2");
-            replaceMachines(cluster, "controller-1", "controller-2", "node-2");
-            cluster.startNodes("controller-1", "controller-2", "controller-3", "node-2", "node-3");
-
-            acceptLoss(cluster);
-
-            Polling.waitUntil("only the report of node-1 is missing", () -> {
-                JsonResponse response = user.get("/");
-                assertThat(response.status()).isNotEqualTo(200);
-                return response.text().contains("start or remove the nodes [node-1]");
-            });
-            cluster.startNodes("node-1");
-            Polling.waitUntil("the user is deleted", () -> user.get("/").status() == 401);
+            check.checkRevocation(cluster, user);
         }
     }
 

@@ -1,11 +1,13 @@
 package io.seqstore.tests.faults;
 
+import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.rest.RestChecker;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -92,6 +94,39 @@ class UsageIT {
             cluster.startAllNodes();
             cluster.waitForGreen();
             checkUsage(cluster, liveCount + documentCount.get() - countAtRollover);
+        }
+    }
+
+    @Test
+    void plainSumCountsAShardOnceAcrossAFailover() throws Exception {
+        try (TestCluster cluster = TestCluster.start(3)) {
+            JsonClient client = cluster.getClient();
+            new RestChecker(client)
+                    .sendRequest(
+                            "PUT /_index_template/billed {'index_patterns':['" + STREAM
+                                    + "'],'priority':500,'data_stream':{},'template':{'settings':{'number_of_shards':1,'number_of_replicas':2}}}");
+            client.put("/_data_stream/" + STREAM, null).requireSuccess();
+            cluster.waitForGreen();
+            writeBulk(client, 2);
+            double expectedBytes = (double) sourceBytes.get();
+            Polling.waitUntil(
+                    "the metrics have the received bytes",
+                    () -> sumGauge(cluster, "received_bytes", NODES) == expectedBytes);
+            String primary = Stream.of(NODES)
+                    .filter(name -> sumGauge(cluster, COVERAGE, name) == 1)
+                    .findAny()
+                    .orElseThrow();
+            String[] others =
+                    Stream.of(NODES).filter(name -> !name.equals(primary)).toArray(String[]::new);
+
+            double earlierBytes = sumGauge(cluster, "received_bytes", primary);
+            cluster.killNodes(primary);
+            Polling.waitUntil(
+                    "another node reports the shard",
+                    () -> sumGauge(cluster, "received_bytes", others) == expectedBytes);
+            double laterBytes = sumGauge(cluster, "received_bytes", others);
+
+            expectFailure("open-22", () -> assertThat(earlierBytes + laterBytes).isEqualTo(expectedBytes));
         }
     }
 

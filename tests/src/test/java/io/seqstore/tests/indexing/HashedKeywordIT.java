@@ -1,5 +1,6 @@
 package io.seqstore.tests.indexing;
 
+import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -167,6 +168,30 @@ class HashedKeywordIT {
             client.send("DELETE", "/_pit", Map.of("id", earlierId)).requireSuccess();
 
             assertAnswers(body -> searchPointInTime(client, id, body));
+        }
+    }
+
+    @Test
+    void pointInTimeOfAFailedCopySurvivesTheCompactionOfAllOthers() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(2).start()) {
+            JsonClient client = cluster.getClient();
+            client.put("/logs", "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":1}}")
+                    .requireSuccess();
+            cluster.waitForGreen();
+            writeDocuments(client, DOCUMENT_COUNT);
+            String id = openPointInTime(client, "node-1");
+            Map<Integer, String> expectedTraces = Map.copyOf(tracesById);
+            writeDocuments(client, DOCUMENT_COUNT);
+            waitForCompaction(client, "node-2", 0);
+            tracesById.putAll(expectedTraces);
+            assertAnswers(body -> searchPointInTime(client, id, body));
+
+            corruptSegments(cluster, "node-1");
+
+            int status = client.post("/_search", Map.of("pit", Map.of("id", id), "from", 9000))
+                    .status();
+            assertThat(status).isIn(200, 404, 503);
+            expectFailure("open-48", () -> assertThat(status).isEqualTo(200));
         }
     }
 

@@ -1,15 +1,18 @@
 package io.seqstore.tests.known;
 
 import static io.seqstore.tests.harness.KnownBug.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.SecuredNode;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.rest.RestChecker;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs of the isolation of tenants. */
+/** Open bugs of revocations, and of the isolation of tenants. */
 class KnownAccessBugsIT {
     /** The limit is 1/24 of the heap. */
     @Test
@@ -28,6 +31,46 @@ class KnownAccessBugsIT {
                 }
             }
             expectFailure("open-41", () -> second.checkStatus("POST /logs-second-us/_doc {}", 201));
+        }
+    }
+
+    @Test
+    void closesThePointInTimeOfADeletedUser(@TempDir Path directory) throws Exception {
+        try (SecuredNode node = SecuredNode.start(TestCluster.builder(1), directory)) {
+            RestChecker admin = node.admin();
+            admin.sendRequest("POST /logs/_doc?refresh=true {}");
+            RestChecker tenant = node.createTenant("tenant", "logs", "'read'");
+            tenant.sendRequest("POST /logs/_pit?keep_alive=1h");
+            admin.checkResponse("DELETE /_pit/_all", 200, "{'num_freed':1}");
+            tenant.sendRequest("POST /logs/_pit?keep_alive=1h");
+
+            admin.sendRequest("DELETE /_security/user/tenant");
+            tenant.checkStatus("GET /", 401);
+
+            int freedCount =
+                    admin.sendRequest("DELETE /_pit/_all").required("num_freed").asInt();
+            expectFailure("access-7", () -> assertThat(freedCount).isZero());
+        }
+    }
+
+    @Test
+    @Tag("external")
+    void deletesByUsernameAKeyOfAnEarlierRelease(@TempDir Path directory) throws Exception {
+        try (SecuredNode node = SecuredNode.start(
+                TestCluster.builder(1).withClassPath(ReleaseBuild.getClassPath("0.3.0")), directory)) {
+            String creation =
+                    "POST /_security/api_key {'name':'laptop','role_descriptors':{'monitor':{'cluster':['monitor']}}}";
+            RestChecker operator = node.createUser("operator", "{'cluster':['all']}");
+            RestChecker earlierKey = node.connectApiKey(operator.sendRequest(creation));
+            node.cluster().stopNodes("node-1");
+            ReleaseBuild.selectThisBuild(node.cluster(), "node-1");
+            node.startProcess();
+            RestChecker laterKey = node.connectApiKey(operator.sendRequest(creation));
+
+            node.admin().sendRequest("DELETE /_security/api_key {'username':'operator'}");
+
+            laterKey.checkStatus("GET /_cluster/health", 401);
+            expectFailure("suspects-17", () -> earlierKey.checkStatus("GET /_cluster/health", 401));
         }
     }
 }

@@ -1,11 +1,13 @@
 package io.seqstore.tests.known;
 
+import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.tests.rest.RestChecker;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
@@ -45,6 +47,51 @@ class KnownSearchBugsIT extends SharedNode {
     }
 
     @Test
+    void returnsA64BitIdBesideADecimalInEsql() {
+        createIndex("integer-ids", "{}", "{'id':9007199254740993}", "{'id':1}");
+        createIndex("mixed-ids", "{}", "{'id':9007199254740993}", "{'id':1.5}");
+        assertThat(fetchFirstValue("FROM integer-ids | WHERE id > 2 | KEEP id")).hasToString("9007199254740993");
+
+        JsonNode id = fetchFirstValue("FROM mixed-ids | WHERE id > 2 | KEEP id");
+
+        expectFailure("rounded-ids", () -> assertThat(id.decimalValue()).isEqualByComparingTo("9007199254740993"));
+    }
+
+    @Test
+    void returnsTheKeyOfAMapBesideANumberOfItsNameInEsql() {
+        createIndex("sizes-map", "{'properties':{'http':{'type':'flattened'}}}", "{'http':{'size':5}}");
+        createIndex("sizes-number", "{}", "{'http':{'size':7}}");
+        String commands = " METADATA _index | SORT _index | KEEP http.size";
+        assertThat(fetchFirstValue("FROM sizes-map" + commands).asText()).isEqualTo("5");
+
+        JsonNode size = fetchFirstValue("FROM sizes-*" + commands);
+
+        expectFailure("hidden-key", () -> assertThat(size.asText()).isEqualTo("5"));
+    }
+
+    private JsonNode fetchFirstValue(String query) {
+        return rest.sendRequest("POST /_query {'query':'" + query + "'}").requiredAt("/values/0/0");
+    }
+
+    /** {@code search --follow} has no smaller page than one line. */
+    @Test
+    void tailsALineThatExceedsTheSearchMemory() throws Exception {
+        try (TestCluster ownCluster =
+                TestCluster.builder(1).withSetting("search.memory_limit", "1mb").start()) {
+            RestChecker ownRest = new RestChecker(ownCluster.getClient());
+            ownRest.indexDocuments("short-line", List.of("{'message':'x'}"));
+            ownRest.indexDocuments("long-line", List.of("{'message':'" + "x".repeat(2 << 20) + "'}"));
+            ownRest.checkStatus("POST /short-line/_tail {'size':1}", 200);
+
+            int status =
+                    ownRest.exchangeRequest("POST /long-line/_tail {'size':1}").status();
+
+            assertThat(status).isIn(200, 429);
+            expectFailure("long-line", () -> assertThat(status).isEqualTo(200));
+        }
+    }
+
+    @Test
     void appliesAPatternReplaceCharFilterToAPrefix() {
         createFilteredIndex("mapped-dots", "{'type':'mapping','mappings':['. => _']}");
         createFilteredIndex("replaced-dots", "{'type':'pattern_replace','pattern':'[.]','replacement':'_'}");
@@ -59,14 +106,13 @@ class KnownSearchBugsIT extends SharedNode {
                 PUT /%s {'mappings':{'properties':{'logger':{'type':'text','analyzer':'classes'}}},'settings':{'analysis':{
                  'char_filter':{'dots':%s},
                  'analyzer':{'classes':{'char_filter':['dots'],'tokenizer':'standard','filter':['lowercase']}}}}}""".formatted(index, charFilter));
-        indexDocuments(rest, index, List.of("{'logger':'com.acme.Invoice'}"));
+        rest.indexDocuments(index, List.of("{'logger':'com.acme.Invoice'}"));
     }
 
     @Test
     void repeatsASeededSampleWithoutAnotherIndex() {
         for (int day : List.of(0, 1)) {
-            indexDocuments(
-                    rest,
+            rest.indexDocuments(
                     "day-" + day,
                     IntStream.range(0, 2000)
                             .mapToObj(number -> "{'@timestamp':" + (START_MILLIS + day * DAY_MILLIS + number)

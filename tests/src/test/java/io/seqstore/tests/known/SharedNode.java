@@ -1,12 +1,8 @@
 package io.seqstore.tests.known;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.rest.RestChecker;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.TestInstance;
@@ -34,17 +30,6 @@ abstract class SharedNode {
 
     void createIndex(String index, String mappings, String... sources) {
         rest.sendRequest("PUT /" + index + " {'mappings':" + mappings + "}");
-        indexDocuments(rest, index, List.of(sources));
-    }
-
-    /** Stores searchable documents whose ids are their indices in {@code sources}. */
-    static void indexDocuments(RestChecker rest, String index, List<String> sources) {
-        String body = IntStream.range(0, sources.size())
-                .mapToObj(id -> "{'index':{'_id':'" + id + "'}}\n" + sources.get(id) + "\n")
-                .collect(Collectors.joining());
-        assertThat(rest.sendRequest("POST /" + index + "/_bulk?refresh=true " + body)
-                        .required("errors")
-                        .asBoolean())
-                .isFalse();
+        rest.indexDocuments(index, List.of(sources));
     }
 }

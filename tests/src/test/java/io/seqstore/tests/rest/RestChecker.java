@@ -7,6 +7,8 @@ import io.seqstore.common.Json;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Sends requests and checks their responses. In all JSON given to it, a single quote stands for a double quote. */
@@ -49,6 +51,17 @@ public record RestChecker(JsonClient client) {
         return sendRequest("GET /" + indexExpression + "/_count")
                 .required("count")
                 .asLong();
+    }
+
+    /** Stores searchable documents whose ids are their indices in {@code sources}. */
+    public void indexDocuments(String index, List<String> sources) {
+        String body = IntStream.range(0, sources.size())
+                .mapToObj(id -> "{'index':{'_id':'" + id + "'}}\n" + sources.get(id) + "\n")
+                .collect(Collectors.joining());
+        assertThat(sendRequest("POST /" + index + "/_bulk?refresh=true " + body)
+                        .required("errors")
+                        .asBoolean())
+                .isFalse();
     }
 
     public JsonResponse exchangeRequest(String request) {

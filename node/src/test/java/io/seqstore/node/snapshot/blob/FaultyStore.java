@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOFunction;
 import software.amazon.awssdk.core.ResponseBytes;
@@ -62,6 +63,8 @@ public final class FaultyStore {
     private Fault pendingFault;
     private int remainingStepCount;
     private Runnable concurrentWork;
+    private boolean isReadOnly;
+    private Predicate<String> isKeyListed = _ -> true;
 
     public FaultyStore(Kind kind, Path root) {
         this.root = root;
@@ -85,6 +88,16 @@ public final class FaultyStore {
         boolean wasPending = pendingFault != null;
         pendingFault = null;
         return wasPending;
+    }
+
+    /** Applies to a bucket. */
+    public void setReadOnly(boolean isReadOnly) {
+        this.isReadOnly = isReadOnly;
+    }
+
+    /** Applies to every later listing of a bucket. */
+    public void filterListings(Predicate<String> isKeyListed) {
+        this.isKeyListed = isKeyListed;
     }
 
     public void expireLocks() {
@@ -161,7 +174,7 @@ public final class FaultyStore {
         if (isDue(Fault.FAILURE)) {
             throw MemoryS3Client.createError(503, "SlowDown");
         }
-        if (isDue(Fault.DENIAL)) {
+        if (isDue(Fault.DENIAL) || (isReadOnly && !isRead)) {
             throw MemoryS3Client.createError(403, "AccessDenied");
         }
         if (isDue(Fault.FALSE_ABSENCE)) {
@@ -184,7 +197,11 @@ public final class FaultyStore {
         }
         pauseIfDue();
         return result instanceof ListObjectsV2Response page
-                ? page.toBuilder().contents(omitNameIfDue(page.contents())).build()
+                ? page.toBuilder()
+                        .contents(omitNameIfDue(page.contents()).stream()
+                                .filter(object -> isKeyListed.test(object.key()))
+                                .toList())
+                        .build()
                 : result;
     }
 

@@ -1,7 +1,6 @@
-package io.seqstore.tests.known;
+package io.seqstore.tests.upgrade;
 
 import static io.seqstore.tests.harness.ReleaseBuild.PREVIOUS_VERSION;
-import static io.seqstore.tests.known.SharedNode.indexDocuments;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,9 +13,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs between the start of a rolling upgrade and its finalization or rollback. */
+/** Searches and writes between the start of a rolling upgrade and its finalization or rollback. */
 @Tag("external")
-class KnownUpgradeBugsIT {
+class UnfinalizedUpgradeIT {
     private static final String PREVIOUS_BUILD = ReleaseBuild.getClassPath(PREVIOUS_VERSION);
     private static final String NEWEST_FIRST = "'size':3,'sort':{'@timestamp':'desc'}";
 
@@ -33,8 +32,8 @@ class KnownUpgradeBugsIT {
             previous.sendRequest("PUT /sharded {'settings':{'number_of_shards':2,'number_of_replicas':0}}");
             previous.sendRequest("PUT /replicated {'settings':{'number_of_replicas':1}}");
             cluster.waitForGreen();
-            indexDocuments(previous, "sharded", sources);
-            indexDocuments(previous, "replicated", sources);
+            previous.indexDocuments("sharded", sources);
+            previous.indexDocuments("replicated", sources);
             Runnable checkOrder = () -> assertThat(
                             upgraded.sendRequest("POST /sharded/_search {'size':200,'sort':{'@timestamp':'asc'}}")
                                     .findValuesAsText("_id"))

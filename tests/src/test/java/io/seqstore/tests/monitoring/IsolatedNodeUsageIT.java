@@ -1,6 +1,5 @@
-package io.seqstore.tests.known;
+package io.seqstore.tests.monitoring;
 
-import static io.seqstore.tests.known.SharedNode.indexDocuments;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.Polling;
@@ -14,8 +13,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs that need a failed node, link or repository. */
-class KnownOutageBugsIT {
+/** A node that is cut off from a primary reports the current usage, or status 503. */
+class IsolatedNodeUsageIT {
     @Test
     void reportsNoStaleUsageOnACutOffNode(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.builder(3)
@@ -32,7 +31,7 @@ class KnownOutageBugsIT {
             String replica = primary.equals("node-3") ? "node-2" : "node-3";
             RestChecker connected = new RestChecker(cluster.getClient(primary));
             RestChecker isolated = new RestChecker(cluster.getClient(replica));
-            indexDocuments(connected, "lines", Collections.nCopies(10, "{}"));
+            connected.indexDocuments("lines", Collections.nCopies(10, "{}"));
             Polling.waitUntil(
                     replica + " reports 10 documents",
                     () -> readUsage(isolated.exchangeRequest("GET /lines/_stats")) == 10);

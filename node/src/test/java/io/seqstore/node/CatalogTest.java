@@ -364,6 +364,11 @@ class CatalogTest {
                     }
 
                     @Override
+                    public List<String> identifyEvidenceSource(ClusterMetadata metadata, String policyName) {
+                        return List.of();
+                    }
+
+                    @Override
                     public void verifyRepository(String repositoryName) {}
                 });
     }

@@ -13,6 +13,7 @@ import io.seqstore.node.archive.ArchiveKeys;
 import io.seqstore.node.catalog.lifecycle.RepositoryReader;
 import io.seqstore.node.catalog.lifecycle.SnapshotEvidence;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
+import io.seqstore.node.snapshot.blob.RepositoryLocations;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,6 +135,20 @@ public final class SnapshotScheduler implements RepositoryReader, AutoCloseable 
                         snapshot.startMillis(),
                         snapshot.indices().stream()
                                 .collect(Collectors.toMap(Snapshot.Index::indexId, Snapshot.Index::listPositions))));
+    }
+
+    @Override
+    public List<String> identifyEvidenceSource(ClusterMetadata metadata, String name) {
+        PolicyEntry entry = PolicyEntry.ENTRIES.findValue(metadata, name);
+        if (entry == null) {
+            return List.of();
+        }
+        String repositoryName = entry.definition().path("repository").asText();
+        PolicyEntry.Attempt success = entry.results().lastSuccess();
+        return List.of(
+                repositoryName,
+                Objects.requireNonNullElse(RepositoryLocations.ENTRIES.findValue(metadata, repositoryName), ""),
+                success == null ? "" : success.snapshotName());
     }
 
     @Override

@@ -59,6 +59,49 @@ class RepositoryOutageIT {
     }
 
     @Test
+    void deletesAfterASnapshotThatAControllerCanAlsoRead(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withDedicatedControllers()
+                .withSetting("indices.lifecycle.poll_interval", "200ms")
+                .withSetting("path.repo", directory + "/{node}")
+                .start()) {
+            RestChecker rest = new RestChecker(cluster.getClient());
+            rest.sendRequest(REGISTRATION);
+            Files.createSymbolicLink(
+                    Files.createDirectories(directory.resolve("controller-1")).resolve("backups"),
+                    directory.resolve("node-1/backups"));
+            createExpiredIndex(rest, "old");
+            takeSnapshot(rest, "backups");
+            waitForDeletion(rest, "old");
+        }
+    }
+
+    /** Opening a FIFO blocks, as a read of a hung mount does. */
+    @Test
+    void deletesAfterASnapshotPolicyLeavesAHungRepository(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withSetting("indices.lifecycle.poll_interval", "200ms")
+                .withSetting("path.repo", directory.toString())
+                .start()) {
+            RestChecker rest = new RestChecker(cluster.getClient());
+            rest.sendRequest(REGISTRATION);
+            rest.sendRequest(REGISTRATION.replace("backups", "working"));
+            Path description = directory.resolve("backups/snapshots/" + takeSnapshot(rest, "backups") + ".snapshot");
+            Files.delete(description);
+            assertThat(new ProcessBuilder("mkfifo", description.toString())
+                            .start()
+                            .waitFor())
+                    .isZero();
+            createExpiredIndex(rest, "old");
+            waitForReason(rest, "old", "has not responded");
+
+            takeSnapshot(rest, "working");
+
+            waitForDeletion(rest, "old");
+        }
+    }
+
+    @Test
     void searchesRecentTimeWithoutTheRepositoryOfAnOldArchive(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.builder(1)
                 .withSetting("indices.lifecycle.poll_interval", "200ms")
@@ -163,6 +206,35 @@ class RepositoryOutageIT {
                                     == 403));
             IntStream.range(1, 10).forEach(number -> checkArchive.accept(OBSERVATION_TIMEOUT.multipliedBy(2), number));
         }
+    }
+
+    private static void createExpiredIndex(RestChecker rest, String index) {
+        rest.sendRequest(
+                "PUT /_ilm/policy/expire {'policy':{'phases':{'delete':{'actions':{'wait_for_snapshot':{'policy':'yearly'},'delete':{}}}}}}");
+        rest.sendRequest("PUT /" + index + " {'settings':{'number_of_replicas':0}}");
+        rest.sendRequest("PUT /" + index + "/_settings {'index.lifecycle.name':'expire'}");
+    }
+
+    /** Points the snapshot policy {@code yearly} at {@code repository}, and returns the name of its successful snapshot. */
+    private static String takeSnapshot(RestChecker rest, String repository) {
+        rest.sendRequest(
+                "PUT /_slm/policy/yearly {'schedule':'365d','name':'yearly','repository':'" + repository + "'}");
+        String name = rest.sendRequest("POST /_slm/policy/yearly/_execute")
+                .required("snapshot_name")
+                .asText();
+        Polling.waitUntil(
+                "snapshot " + name + " succeeds",
+                () -> rest.sendRequest("GET /_slm/policy/yearly")
+                        .at("/yearly/last_success/snapshot_name")
+                        .asText()
+                        .equals(name));
+        return name;
+    }
+
+    private static void waitForDeletion(RestChecker rest, String index) {
+        Polling.waitUntil(
+                index + " is deleted",
+                () -> rest.exchangeRequest("GET /" + index).status() == 404);
     }
 
     private static void waitForReason(RestChecker rest, String index, String expectedText) {

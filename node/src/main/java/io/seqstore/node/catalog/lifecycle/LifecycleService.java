@@ -25,6 +25,7 @@ import io.seqstore.node.catalog.lifecycle.LifecyclePlanner.RequestArchive;
 import io.seqstore.node.catalog.lifecycle.LifecyclePlanner.RollOver;
 import io.seqstore.node.catalog.lifecycle.LifecyclePlanner.WithdrawArchiveRequest;
 import io.seqstore.node.catalog.transaction.ClockSample;
+import io.seqstore.node.snapshot.blob.RepositoryLocations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,6 +40,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -150,16 +152,23 @@ public final class LifecycleService implements AutoCloseable {
 
     private void startRepositoryChecks(
             ClusterMetadata metadata, Map<String, List<IndexMetadata>> indicesBySnapshotPolicy) {
-        Map<String, Runnable> checks = new HashMap<>();
+        Map<String, RepositoryChecks.Check> checks = new HashMap<>();
         indicesBySnapshotPolicy.forEach((policyName, indices) -> checks.put(
-                RepositoryChecks.formatPolicySubject(policyName), () -> startDeletions(metadata, policyName, indices)));
+                RepositoryChecks.formatPolicySubject(policyName),
+                new RepositoryChecks.Check(
+                        repositoryReader.identifyEvidenceSource(metadata, policyName),
+                        () -> startDeletions(metadata, policyName, indices))));
         for (IndexMetadata index : metadata.getIndices()) {
             // An upload can wait for its turn or hang for hours, and reports nothing meanwhile.
             ArchiveRequest request = index.settings().getArchiveRequest();
             if (request != null) {
                 checks.put(
                         RepositoryChecks.formatRepositorySubject(request.repositoryName()),
-                        () -> repositoryReader.verifyRepository(request.repositoryName()));
+                        new RepositoryChecks.Check(
+                                Stream.ofNullable(RepositoryLocations.ENTRIES.findValue(
+                                                metadata, request.repositoryName()))
+                                        .toList(),
+                                () -> repositoryReader.verifyRepository(request.repositoryName())));
             }
         }
         repositoryChecks.retainFailures(checks.keySet());

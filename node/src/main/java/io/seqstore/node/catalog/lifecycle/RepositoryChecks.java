@@ -6,6 +6,7 @@ import io.seqstore.node.catalog.transaction.EntryType;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,12 @@ final class RepositoryChecks {
     private static final int MAX_REASON_LENGTH = 1000;
 
     private final MetadataAccess metadataAccess;
-    private final Set<String> runningSubjects = ConcurrentHashMap.newKeySet();
+
+    /** By subject, its latest check while that runs. */
+    private final Map<String, Check> runningChecks = new ConcurrentHashMap<>();
+
+    /** @param source identifies what {@code task} reads */
+    record Check(List<String> source, Runnable task) {}
 
     RepositoryChecks(MetadataAccess metadataAccess) {
         this.metadataAccess = metadataAccess;
@@ -49,21 +55,22 @@ final class RepositoryChecks {
         return FAILURES.findValue(metadata, subject);
     }
 
-    /** Starts {@code check}, unless the previous one of {@code subject} still runs. */
-    void startCheck(String subject, Runnable check) {
-        if (runningSubjects.add(subject)) {
+    /** Starts {@code check}, unless the previous one of {@code subject} still reads the same source. */
+    void startCheck(String subject, Check check) {
+        if (check.equals(runningChecks.merge(
+                subject, check, (running, _) -> running.source.equals(check.source) ? running : check))) {
             Thread.startVirtualThread(() -> {
                 try {
                     runCheck(subject, check);
                 } finally {
-                    runningSubjects.remove(subject);
+                    runningChecks.remove(subject, check);
                 }
             });
         }
     }
 
-    private void runCheck(String subject, Runnable check) {
-        CompletableFuture<String> reason = CompletableFuture.runAsync(check, Thread::startVirtualThread)
+    private void runCheck(String subject, Check check) {
+        CompletableFuture<String> reason = CompletableFuture.runAsync(check.task, Thread::startVirtualThread)
                 .handle((_, failure) -> failure == null
                         ? ""
                         : "cannot read " + subject + ": "
@@ -72,11 +79,20 @@ final class RepositoryChecks {
         String firstReason = reason.copy()
                 .completeOnTimeout(delayReason, REPORT_DELAY.toSeconds(), TimeUnit.SECONDS)
                 .join();
-        if (firstReason.equals(delayReason) && findFailure(metadataAccess.getMetadata(), subject) == null) {
+        if (firstReason.equals(delayReason)
+                && isLatest(subject, check)
+                && findFailure(metadataAccess.getMetadata(), subject) == null) {
             recordFailure(subject, delayReason);
         }
         String text = reason.join();
-        recordFailure(subject, text.isEmpty() ? null : text.substring(0, Math.min(text.length(), MAX_REASON_LENGTH)));
+        if (isLatest(subject, check)) {
+            recordFailure(
+                    subject, text.isEmpty() ? null : text.substring(0, Math.min(text.length(), MAX_REASON_LENGTH)));
+        }
+    }
+
+    private boolean isLatest(String subject, Check check) {
+        return check.equals(runningChecks.get(subject));
     }
 
     /** Removes the failures that no index waits for. Blocks. */

@@ -38,6 +38,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,6 +58,9 @@ class CatalogTest {
     private static volatile Predicate<ClusterMetadata> isConfirmedByPeers;
     private static volatile long peerClockOffsetMillis;
 
+    /** This peer confirms nothing, and {@link #PEER_REQUESTS} then counts only its requests. */
+    private static volatile @Nullable Node unconfirmingPeer;
+
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
         cluster = new InProcessCluster(directory, Map.of());
@@ -67,12 +71,14 @@ class CatalogTest {
             peer.getTransport().registerHandler(MessageTypes.WAIT_FOR_VERSION, message -> {
                 ClusterMetadata metadata = node.getMetadata();
                 message.respondWhenComplete(
-                        isConfirmedByPeers.test(metadata)
+                        isConfirmedByPeers.test(metadata) && !peer.equals(unconfirmingPeer)
                                 ? CompletableFuture.completedFuture(new WireWriter()
                                         .writeVarLong(metadata.getVersion())
                                         .writeLong(System.currentTimeMillis() + peerClockOffsetMillis))
                                 : CompletableFuture.failedFuture(StoreException.ofUnavailableShard("no confirmation")));
-                PEER_REQUESTS.release();
+                if (unconfirmingPeer == null || peer.equals(unconfirmingPeer)) {
+                    PEER_REQUESTS.release();
+                }
             });
         }
     }
@@ -86,6 +92,7 @@ class CatalogTest {
     void resetPeers() {
         isConfirmedByPeers = _ -> true;
         peerClockOffsetMillis = 0;
+        unconfirmingPeer = null;
     }
 
     @Test
@@ -275,6 +282,37 @@ class CatalogTest {
                             .settings()
                             .get(LifecyclePolicy.START_DATE)
                     >= creationMillis);
+        }
+    }
+
+    /** The other two nodes are a majority of the clocks, and the controllers regard all three as reachable. */
+    @Test
+    void startsNoAgeUntilEachPrimaryHasConfirmedTheMetadata() throws InterruptedException {
+        putPolicy("retained", "1000d");
+        IndexMetadata index = createIndex(
+                "unconfirmed-age",
+                Map.of(LifecyclePolicy.POLICY_NAME_KEY, "retained", LifecyclePolicy.UNCONFIRMED_DATE_KEY, "true"));
+        Predicate<ClusterMetadata> hasStartedAge = metadata -> !metadata.getIndex(index.indexId())
+                .settings()
+                .getValues()
+                .containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY);
+        waitUntil(metadata -> metadata.getShards(index).stream().allMatch(shard -> shard.primaryNode() != null));
+        unconfirmingPeer = cluster.getNodes().subList(1, 3).stream()
+                .filter(peer -> node.getMetadata().getShards(index).stream()
+                        .anyMatch(shard -> peer.getName().equals(shard.primaryNode())))
+                .findFirst()
+                .orElseThrow();
+        PEER_REQUESTS.drainPermits();
+
+        try (var _ = startLifecycleService()) {
+            boolean hasPolled = PEER_REQUESTS.tryAcquire(10, 60, TimeUnit.SECONDS);
+            assertThat(hasStartedAge.test(node.getMetadata()))
+                    .as("the age has started")
+                    .isFalse();
+            assertThat(hasPolled).isTrue();
+
+            unconfirmingPeer = null;
+            waitUntil(hasStartedAge);
         }
     }
 

@@ -42,7 +42,7 @@ class LazyMappingTest {
 
     @Test
     void concurrentReadsNeverMakeMappingsScarce() throws Exception {
-        Callable<Boolean> reader = this::readAllFiles;
+        Callable<Boolean> reader = () -> readAllFiles() && readAllFiles();
         try (ExecutorService executor = Executors.newFixedThreadPool(3)) {
             for (Future<Boolean> result : executor.invokeAll(List.of(reader, reader, reader))) {
                 assertThat(result.get()).isTrue();

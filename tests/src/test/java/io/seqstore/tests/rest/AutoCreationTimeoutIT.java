@@ -14,16 +14,18 @@ class AutoCreationTimeoutIT {
         try (TestCluster cluster = TestCluster.builder(3)
                 .withSetting("http.max_in_flight_bytes", "10mb")
                 .start()) {
+            // These load the classes of a creation and of an error, which the first write without a quorum must not
+            // wait for.
+            cluster.getClient("node-1").put("/created/_doc/1", Map.of()).requireSuccess();
+            assertThat(cluster.getClient("node-1")
+                            .put("/INVALID/_doc/1?timeout=100ms", Map.of())
+                            .status())
+                    .isEqualTo(400);
+
             cluster.killNodes("node-2", "node-3");
             Polling.waitUntil(
                     "the quorum is lost",
                     () -> cluster.getClient("node-1").get("/_health/ready").status() == 503);
-
-            // The first write loads classes, which the measured one must not wait for.
-            assertThat(cluster.getClient("node-1")
-                            .put("/unmeasured/_doc/1?timeout=100ms", Map.of())
-                            .status())
-                    .isEqualTo(503);
 
             long startNanos = System.nanoTime();
             int status = cluster.getClient("node-1")

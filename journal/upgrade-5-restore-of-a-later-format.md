@@ -10,4 +10,4 @@ The independent test of upgrades found it. A snapshot of level 3 got 500 beside 
 
 **Cost.** The coordinator restores such shards two at a time. If it stops and a node of 0.4.0 resumes, the request must be sent again.
 
-**Test.** `LaterFormatRestoreIT`.
+**Test.** `LaterFormatRestoreIT`. Its case of level 4 also passes without the fix, since 0.4.0 reads a batch with parity.

@@ -1,13 +1,21 @@
 package io.seqstore.tests.upgrade;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.Files.readAllBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchParity;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.storage.io.FileFormat;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.rest.RestChecker;
+import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -18,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A mixed cluster restores a snapshot whose files its earlier release cannot read. */
+/** A mixed cluster restores a snapshot of a later feature level than its earlier release has. */
 @Tag("external")
 class LaterFormatRestoreIT {
     private static final String REGISTRATION = "PUT /_snapshot/backups {'type':'fs','settings':{'location':'backups'}}";
@@ -47,6 +55,7 @@ class LaterFormatRestoreIT {
             rest.sendRequest(REGISTRATION);
             rest.sendRequest("PUT /_snapshot/backups/first?wait_for_completion=true");
         }
+        assertThat(containsBatchWithParity(repositoryRoot)).isEqualTo(sourceLevel == 4);
         try (TestCluster cluster = TestCluster.builder(2)
                 .withClassPath(ReleaseBuild.getClassPath(earlierVersion))
                 .withSetting("path.repo", repositoryRoot.toString())
@@ -67,5 +76,23 @@ class LaterFormatRestoreIT {
                         .checkResponse("GET /logs/_count?q=message:line", 200, "{'count':" + DOCUMENT_COUNT + "}");
             }
         }
+    }
+
+    private static boolean containsBatchWithParity(Path repositoryRoot) throws IOException {
+        for (File file : repositoryRoot
+                .resolve("backups/increments")
+                .toFile()
+                .listFiles((_, name) -> name.endsWith(".batches"))) {
+            byte[] bytes = readAllBytes(file.toPath());
+            WireReader reader = new WireReader(Arrays.copyOfRange(bytes, FileFormat.HEADER_BYTES, bytes.length));
+            while (reader.getRemainingBytes() > 0) {
+                Batch batch = Batch.readFrom(reader);
+                if (batch.getEncodedLength()
+                        == batch.getMetadataLength() + batch.getSources().getStoredBytes() + BatchParity.SECTOR_BYTES) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 }

@@ -42,6 +42,18 @@ It failed on both injected leaks: a scroll whose reservation was not closed (7,4
 - **`ExpensiveSearchIT`** (open-59) repeated its race until it won. Its searches now run until they are cancelled, and it has one attempt.
 - **open-60.** `FieldTypesIT` now tells 7 from 7.0. The setup of `ShipperOutageIT` stays.
 - **open-61** needed no change. [460](460-review-of-changed-checks.md) names the replacements of two checks, the wait of 3 s is simulated time, and a search verifies only the pages that it reads.
-- **`AutoCreationTimeoutIT`** no longer measures the write that loads the classes.
+- **`AutoCreationTimeoutIT`** no longer measures the loading of classes.
 - **Left.** `RequestMemoryIT`, `MetadataChangeIT`, `SilenceMonitorTest`, `HttpServerTest`, `LoadBalancerTest` and `TransportTest` keep real deadlines. The sleeps of five other tests can only make them check less.
   Two unit test clusters probe a port before they bind it, which races only with another build on the same host.
+
+## A second reading
+
+An independent reader found five tests less strict than before.
+
+- **`LargePageIT`** accepted any I/O failure, up to the number of evictions. Now only the body of a 200 may end early, after at least 2 s, and the log must have an eviction of that client port. The node is unchanged: without its pauses, a starved client could still exceed the 2 s.
+- **`RepositoryOutageIT`** again has the case in which the controller has the mount.
+- **`ImpairedLinkIT`** had dropped `waitForWrites`, which needs the workload that this case stops. After each recovery, every shard must now acknowledge a write through each data node.
+- **`LazyMappingTest`** reads twice per thread again.
+- **`AutoCreationTimeoutIT`** again times the first write without a quorum. Writes before the outage load the classes.
+
+`CatalogTest.startsNoAgeUntilEachPrimaryHasConfirmedTheMetadata` is new: no test failed if `confirmDate` skipped `waitForPrimaries`.

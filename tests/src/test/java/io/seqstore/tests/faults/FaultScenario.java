@@ -127,6 +127,24 @@ final class FaultScenario implements AutoCloseable {
         logStep("every shard acknowledges writes");
     }
 
+    /** As {@link #waitForWrites} after {@link #stopWorkload}, through each data node. The history lacks these writes. */
+    void waitForWritesWithoutWorkload() {
+        StringBuilder items = new StringBuilder();
+        for (String index : List.of(LOGS, REGISTERS)) {
+            // These ids reach every shard.
+            for (int number = 0; number < 100; number++) {
+                items.append("{\"index\":{\"_index\":\"" + index + "\",\"_id\":\"probe-" + number + "\"}}\n{}\n");
+            }
+        }
+        waitUntil(
+                "every shard acknowledges writes through each data node",
+                AVAILABILITY_TIMEOUT,
+                () -> cluster.getDataNodeNames().stream()
+                        .map(name -> cluster.getClient(name).post("/_bulk?timeout=5s", items.toString()))
+                        .allMatch(response -> response.isSuccessful()
+                                && !response.getJson().required("errors").asBoolean()));
+    }
+
     /** Waits until at least one response of each kind has been compared with a model. */
     void waitForModelChecks(String... kinds) {
         for (String kind : kinds) {

@@ -129,6 +129,7 @@ class ImpairedLinkIT {
                     .contains("neither directly nor through a relay");
             assertThat(client.get("/_health/ready").text()).doesNotContain("cannot reach");
             scenario.healNetwork();
+            scenario.waitForWritesWithoutWorkload();
             scenario.cluster.waitForGreen();
             waitUntil("a write is acknowledged", tryWrite);
 
@@ -140,6 +141,7 @@ class ImpairedLinkIT {
             assertThat(getHealth.get()).isEqualTo("green");
             scenario.cluster.getClient(peers[1]).post("/single/_doc", document).requireSuccess();
             scenario.healNetwork();
+            scenario.waitForWritesWithoutWorkload();
             scenario.cluster.waitForGreen();
             waitUntil("the node is ready", () -> client.get("/_health/ready").isSuccessful());
         }

@@ -42,7 +42,10 @@ class LazyMappingTest {
 
     @Test
     void concurrentReadsNeverMakeMappingsScarce() throws Exception {
-        Callable<Boolean> reader = () -> readAllFiles() && readAllFiles();
+        Callable<Boolean> reader = () -> {
+            assertThat(readAllFiles()).isTrue();
+            return readAllFiles();
+        };
         try (ExecutorService executor = Executors.newFixedThreadPool(3)) {
             for (Future<Boolean> result : executor.invokeAll(List.of(reader, reader, reader))) {
                 assertThat(result.get()).isTrue();

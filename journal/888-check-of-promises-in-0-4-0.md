@@ -61,7 +61,7 @@ If the coordinator of an archive is paused or cut off, another node begins a new
 No snapshot names these blobs, so neither the policy nor the API deletes them, and their documents outlive the retention.
 
 It occurred once in the three runs, then in 2 of 3 pauses during an upload, and in 0 of 2 uploads without one. A stall at `archive.before_upload` and a partition also show it; a kill instead of the partition does not.
-It is a [known issue](../docs/known-issues.md#storage). An uploader could delete its blobs when it learns that its attempt was abandoned, but it can crash first, so a complete fix needs a sweep of `archives/`.
+It is a known issue. An uploader could delete its blobs when it learns that its attempt was abandoned, but it can crash first, so a complete fix needs a sweep of `archives/`.
 
 ## Changed tests
 

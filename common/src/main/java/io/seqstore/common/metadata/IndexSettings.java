@@ -279,6 +279,11 @@ public final class IndexSettings {
         return values.containsKey(ESTIMATES_TIMESTAMPS_KEY);
     }
 
+    /** Returns whether an operation may store an inherited write time. A restore by release 0.4.0 keeps the key at its lower level. */
+    public boolean storesWriteTimes(ClusterMetadata metadata) {
+        return estimatesTimestamps() && FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_5_0);
+    }
+
     /** Returns the source bytes per second that the whole index accepts, or -1 for no limit. */
     public long getWriteRateLimit() {
         return writeRateLimit;

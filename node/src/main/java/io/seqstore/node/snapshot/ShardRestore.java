@@ -62,8 +62,8 @@ final class ShardRestore {
                 repository,
                 shard,
                 batch -> Compaction.findDroppable(batch, 0, batch.getLastSeqNo(), obsoleteSeqNos::addLong));
-        boolean estimatesTimestamps =
-                peers.getMetadata().getIndex(shardId.indexId()).settings().estimatesTimestamps();
+        boolean storesWriteTimes =
+                peers.getMetadata().getIndex(shardId.indexId()).settings().storesWriteTimes(peers.getMetadata());
         SourceReader reader = new SourceReader();
         IncrementFile.readBatches(repository, shard, batch -> {
             selectMappingVersion(batch.getMappingVersion());
@@ -78,7 +78,7 @@ final class ShardRestore {
                             VersionType.EXTERNAL,
                             batch.getVersion(index));
                     byte[] source = reader.seek(batch, index).toByteArray();
-                    long writeMillis = estimatesTimestamps
+                    long writeMillis = storesWriteTimes
                             ? batch.getOperation(index).getInheritableWriteMillis()
                             : Operation.NO_TIME;
                     if (writeMillis != Operation.NO_TIME && SourceTimestamps.findEstimableValue(source) != null) {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.replication.port.UpdateFunction;
@@ -44,7 +43,7 @@ public final class DocumentUpdater implements UpdateFunction {
 
     @Override
     public boolean needsOriginalWriteTime(byte[] currentSource, byte[] updatedSource) {
-        JsonNode timestamp = SourceTimestamps.findEstimableValue(currentSource);
+        String timestamp = SourceTimestamps.findEstimableValue(currentSource);
         return timestamp != null && timestamp.equals(SourceTimestamps.findEstimableValue(updatedSource));
     }
 

@@ -48,7 +48,7 @@ final class VersionResolver {
     private final long startMillis;
     private final CopyLog log;
     private final UpdateFunction updateFunction;
-    private final boolean estimatesTimestamps;
+    private final boolean storesWriteTimes;
     private final RetryGuard retryGuard;
     private final WriteRequest request;
     private final WriteAttempt attempt;
@@ -82,7 +82,7 @@ final class VersionResolver {
         startMillis = host.getPorts().clock().getMonotonicMillis();
         this.log = copy.getLog();
         this.updateFunction = copy.getHost().getPorts().updateFunction();
-        estimatesTimestamps = copy.getIndex().settings().estimatesTimestamps();
+        storesWriteTimes = copy.getIndex().settings().storesWriteTimes(host.getMetadata());
         this.retryGuard = retryGuard;
         this.request = request;
         this.attempt = attempt;
@@ -355,7 +355,7 @@ final class VersionResolver {
                         item,
                         id,
                         current,
-                        estimatesTimestamps && updateFunction.needsOriginalWriteTime(currentSource, mergedSource));
+                        storesWriteTimes && updateFunction.needsOriginalWriteTime(currentSource, mergedSource));
             }
             stageOperation(itemIndex, item, current, mergedSource);
         } else {

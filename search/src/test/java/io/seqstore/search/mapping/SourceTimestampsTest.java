@@ -3,9 +3,9 @@ package io.seqstore.search.mapping;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,7 +45,17 @@ class SourceTimestampsTest {
                 .isNotEqualTo(findValue("{'@timestamp':'other'}"));
     }
 
-    private static @Nullable JsonNode findValue(String source) {
+    @Test
+    void retainsNoTreeOfALargeValue() {
+        String elements = "[[1]],".repeat(100_000);
+
+        Object value = findValue("{'@timestamp':[" + elements + "1]}");
+
+        assertThat(String.valueOf(value).length()).isLessThan(100);
+        assertThat(value).isNotEqualTo(findValue("{'@timestamp':[" + elements + "2]}"));
+    }
+
+    private static @Nullable Object findValue(String source) {
         return SourceTimestamps.findEstimableValue(source.replace('\'', '"').getBytes(UTF_8));
     }
 }

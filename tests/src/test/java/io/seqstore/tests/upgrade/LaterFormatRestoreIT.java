@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.util.Files;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,6 +76,44 @@ class LaterFormatRestoreIT {
                 new RestChecker(cluster.getClient(nodeName))
                         .checkResponse("GET /logs/_count?q=message:line", 200, "{'count':" + DOCUMENT_COUNT + "}");
             }
+        }
+    }
+
+    /** Release 0.4.0 keeps the setting of an index that estimates timestamps, although it cannot read an inherited write time. */
+    @Test
+    void restoreThroughAnEarlierNodeWritesNoLaterFormat(@TempDir Path repositoryRoot) throws Exception {
+        try (TestCluster source = TestCluster.builder(1)
+                .withSetting("path.repo", repositoryRoot.toString())
+                .start()) {
+            RestChecker rest = new RestChecker(source.getClient());
+            rest.sendRequest("PUT /logs {'settings':{'number_of_shards':4,'number_of_replicas':0}}");
+            IntStream.range(0, 20)
+                    .forEach(id -> rest.sendRequest("PUT /logs/_doc/" + id + " {'@timestamp':'Jan  5 10:00:00'}"));
+            rest.sendRequest(REGISTRATION);
+            rest.sendRequest("PUT /_snapshot/backups/first?wait_for_completion=true");
+        }
+        try (TestCluster cluster = TestCluster.builder(2)
+                .withClassPath(ReleaseBuild.getClassPath("0.4.0"))
+                .withSetting("path.repo", repositoryRoot.toString())
+                .start()) {
+            cluster.stopNodes("node-2");
+            ReleaseBuild.selectThisBuild(cluster, "node-2");
+            cluster.startNodes("node-2");
+            cluster.waitForGreen();
+            RestChecker earlier = new RestChecker(cluster.getClient("node-1"));
+            earlier.sendRequest(REGISTRATION);
+            earlier.sendRequest("POST /_snapshot/backups/first/_restore?wait_for_completion=true");
+            assertThat(IntStream.range(0, 4).mapToObj(number -> cluster.findPrimaryNode("logs", number)))
+                    .contains("node-2");
+            IntStream.range(0, 20).forEach(id -> earlier.sendRequest("POST /logs/_update/" + id + " {'doc':{'a':1}}"));
+
+            cluster.stopNodes("node-2");
+            ReleaseBuild.selectVersion("0.4.0", cluster, "node-2");
+            cluster.startNodes("node-2");
+
+            cluster.waitForGreen();
+            IntStream.range(0, 20)
+                    .forEach(id -> earlier.checkResponse("GET /logs/_doc/" + id, 200, "{'_source':{'a':1}}"));
         }
     }
 

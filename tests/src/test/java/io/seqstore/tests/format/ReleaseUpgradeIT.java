@@ -189,9 +189,15 @@ class ReleaseUpgradeIT {
             cluster.stopNodes("node-2", "node-3");
             ReleaseBuild.selectVersion(version, cluster, "node-2", "node-3");
             cluster.startNodes("node-2", "node-3");
+            // Until both have registered again, health is the green of their earlier processes.
+            for (String node : List.of("node-2", "node-3")) {
+                Polling.retryUntilSuccess(
+                        "the copy on " + node + " answers",
+                        () -> client.get("/logs/_doc/before?preference=_only_nodes:" + node)
+                                .requireSuccess());
+            }
             cluster.waitForGreen();
             assertThat(getFeatureLevel(client)).isOne();
-            client.get("/logs/_doc/before?preference=_only_nodes:node-3").requireSuccess();
         }
     }
 

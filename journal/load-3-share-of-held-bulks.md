@@ -5,7 +5,7 @@
 **Cause.** The fix of [open-2](open-2-held-bulks-without-memory.md) claimed three times the `Content-Length` once, and never checked the claim again. Decompression grew it 27 times, and a chunked body had the same effect.
 [load-2](load-2-held-bulks-stop-healthy-indices.md) and [senders-4](senders-4-compressed-winston.md) came from the same mechanism.
 
-**Fix.** `WaitingShare` replaces it. Each reservation of receiving, decompressing and parsing first grows the claim, and waits if the share refuses. Claims that grow can block each other, so two rules keep them moving:
+**Fix** (since replaced by [fifth-1](fifth-1-deadlock-of-large-bulks.md)). `WaitingShare` replaces it. Each reservation of receiving, decompressing and parsing first grows the claim, and waits if the share refuses. Claims that grow can block each other, so two rules keep them moving:
 
 - A tenant gets no new claim while one of its claims cannot grow. Otherwise small new claims would take whatever is released.
 - One claim at a time may exceed the share, until it ends or its shards refuse it. A writable tenant can always get that turn, unless refused bulks already hold three quarters of the budget.

@@ -118,7 +118,8 @@ public final class Server implements AutoCloseable {
                 new Router(),
                 new HeldBulkFilter(
                         requireMembership(security.createRequestFilter(catalog.getMetadataAccess(), revocations)),
-                        catalog.getMetadataAccess()),
+                        catalog.getMetadataAccess(),
+                        node.getPeers().getRoutes()),
                 limits,
                 RequestResources.createForWrites(limits, processorCount),
                 RequestResources.createForReads(limits, processorCount),

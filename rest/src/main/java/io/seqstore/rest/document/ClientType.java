@@ -76,11 +76,16 @@ enum ClientType {
             case JAVASCRIPT_BULK_HELPER, JAVA -> request.getRemainingTimeout(HOLD_TIMEOUT);
             case SYSLOG_NG, OTLP -> {
                 // The client's timeout has run since it sent the headers, also through the waits for threads.
-                Duration remaining = request.getDurationParameter("timeout", SHORT_HOLD_TIMEOUT)
+                Duration remaining = getFullShortHoldTimeout(request)
                         .minusNanos(request.getTrace().getElapsedNanos());
                 yield remaining.isNegative() ? Duration.ZERO : remaining;
             }
         };
+    }
+
+    /** Returns the hold of a client with a {@link #hasFixedTimeout fixed timeout}, without a deduction for its upload and waits. */
+    static Duration getFullShortHoldTimeout(RestRequest request) {
+        return request.getDurationParameter("timeout", SHORT_HOLD_TIMEOUT);
     }
 
     /** Returns whether no interim response extends the client's timeout. It resends a refused request. */

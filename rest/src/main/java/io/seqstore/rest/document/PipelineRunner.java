@@ -69,6 +69,9 @@ final class PipelineRunner {
     /** A key or a failure reason that a pipeline produces is held as a string, and again in the response. */
     private static final int MEMORY_BYTES_PER_CHARACTER = 4;
 
+    /** The memory of an item covers a reason of this length in the response, as it does for the failure of a target or shard. */
+    private static final int MAX_SHARED_REASON_LENGTH = 256;
+
     private final MetadataAccess metadataAccess;
     private final GeoIpDatabases geoIpDatabases;
     private final Executor executor;
@@ -88,6 +91,9 @@ final class PipelineRunner {
     private @Nullable StoreException earlierSliceRefusal;
 
     private boolean hasDeferral;
+
+    /** By reason. A held bulk defers the same items in each round, which must not reserve memory again. */
+    private final Map<String, StoreException> sharedDeferrals = new HashMap<>();
 
     /** For every later item with an id, because the ids of all slices need not fit in memory. */
     private @Nullable StoreException earlierSliceDeferral;
@@ -162,6 +168,7 @@ final class PipelineRunner {
         request.getBody().releaseMemory(reservedBytes);
         reservedBytes = 0;
         reservedWorkingBytes = 0;
+        sharedDeferrals.clear();
         earlierSliceRefusal = IntStream.range(0, items.getItemCount())
                 .mapToObj(items::getItem)
                 .filter(item -> item.failure() != null && blocksLaterItems(item.failure()))
@@ -316,8 +323,15 @@ final class PipelineRunner {
                     changedKeyDeferral = RejectionPolicy.deferLaterWrite(failure);
                 }
                 hasDeferral |= RejectionPolicy.isDeferral(failure);
-                items.failItem(itemIndex, reserveFailure(failure));
+                items.failItem(itemIndex, shareOrReserveFailure(failure));
             }
+        }
+
+        private StoreException shareOrReserveFailure(StoreException failure) {
+            return RejectionPolicy.isDestinationDeferral(failure)
+                            && failure.getReason().length() <= MAX_SHARED_REASON_LENGTH
+                    ? sharedDeferrals.computeIfAbsent(failure.getReason(), _ -> reserveFailure(failure))
+                    : reserveFailure(failure);
         }
 
         /** Returns the failure to report. One whose reason never fits is replaced, because its 413 must reach no other item. */

@@ -54,6 +54,10 @@ final class RejectionPolicy {
         return failure instanceof UnavailablePipelineException ? new Deferral(failure, Scope.DESTINATION) : failure;
     }
 
+    static boolean isDestinationDeferral(StoreException failure) {
+        return failure instanceof Deferral deferral && deferral.scope == Scope.DESTINATION;
+    }
+
     /** Whether a document reaches the processor that threw {@code failure} can depend on its content. */
     static StoreException deferProcessorFailure(UnavailablePipelineException failure) {
         return new Deferral(failure, Scope.DOCUMENT);

@@ -238,6 +238,13 @@ final class RequestWriter {
             WriteItems items, BulkResults results, long delayMillis) {
         if (heldClientType != null) {
             RejectionPolicy.rejectPartialDeferrals(items, results, heldClientType);
+            // After a partial write, a refusal makes this client store duplicates. A late answer does so only if it
+            // times out.
+            if (heldClientType.hasFixedTimeout()
+                    && IntStream.range(0, results.getItemCount())
+                            .anyMatch(index -> results.getOutcome(index) != WriteOutcome.FAILED)) {
+                holdTimeout = ClientType.getFullShortHoldTimeout(request);
+            }
         }
         if (holdTimeout.isZero()
                 || request.isDisconnected()
@@ -368,8 +375,10 @@ final class RequestWriter {
                     isBulk,
                     pinnedIndex != null);
         }
-        // The shards need the other half.
-        Duration pipelineTimeout = (heldClientType == null ? remainingTimeout : getHeldRoundTimeout()).dividedBy(2);
+        // The shards need the other half. A hold never shortens it, because the processed part is written in any case.
+        Duration roundTimeout = heldClientType == null ? Duration.ZERO : getHeldRoundTimeout();
+        Duration pipelineTimeout =
+                (roundTimeout.compareTo(remainingTimeout) > 0 ? roundTimeout : remainingTimeout).dividedBy(2);
         return pipelineRunner
                 .processItems(items, pipelineTimeout)
                 .thenCompose(chosenTargets -> chosenTargets.isEmpty()
@@ -399,8 +408,8 @@ final class RequestWriter {
         }
         BulkWrite bulk = items.toBulkWrite(
                 failedShards,
-                mayHaveExecuted -> request.isDisconnected()
-                        || (isHeld && shouldEndHeldRequest(mayHaveExecuted, startNanos, shardTimeout)),
+                mayHaveExecuted ->
+                        request.isDisconnected() || (isHeld && shouldEndHeldRequest(mayHaveExecuted, startNanos)),
                 isBulk);
         SplitSources splitSources = items.takeSplitSources();
         if (FeatureLevels.hasLevel(services.catalog.getMetadataAccess().getMetadata(), Release.FEATURE_LEVEL_0_4_0)) {
@@ -417,13 +426,14 @@ final class RequestWriter {
     }
 
     /**
-     * A held shard request that is certainly not applied returns early, to be resent. Any other one outlasts {@code shardTimeout} only
-     * within the memory of held bulks.
+     * A held shard request that is certainly not applied returns early, to be resent. Any other one outlasts the request's timeout only
+     * within the memory of held bulks. Earlier waits do not count, or a bulk that had waited would be stalled at once.
      */
-    private boolean shouldEndHeldRequest(boolean mayHaveExecuted, long startNanos, Duration shardTimeout) {
+    private boolean shouldEndHeldRequest(boolean mayHaveExecuted, long startNanos) {
         Duration elapsed = Duration.ofNanos(request.getTrace().getElapsedNanos() - startNanos);
         return !mayHaveExecuted
-                || (elapsed.compareTo(shardTimeout) >= 0 && !request.getBody().tryHoldMemory());
+                || (elapsed.compareTo(request.getDurationParameter("timeout", DEFAULT_TIMEOUT)) >= 0
+                        && !request.getBody().tryHoldMemory());
     }
 
     private void recordWrite(WriteItems items, BulkResults results, long durationNanos) {

@@ -117,7 +117,7 @@ final class HttpExchange {
         ByteBuf input = prefix == null ? chunk : prefix.getBytes();
         try {
             if (prefix != null && request.waitsForMemory()) {
-                body.holdMemoryInAdvance(input.readableBytes(), request::isFirstIndexWritable);
+                body.markAsAbleToWait(request::isFirstIndexWritable);
             }
             body.callAtomically(() -> {
                 body.appendChunk(input);

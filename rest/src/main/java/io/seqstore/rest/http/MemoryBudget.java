@@ -22,9 +22,6 @@ public final class MemoryBudget {
     /** A tenant may use the reserve while all its requests together hold at most this part of the limit. */
     private static final int SMALL_TENANT_DIVISOR = 32;
 
-    /** A write needs about this multiple of its body: the body, its items and its shard requests. */
-    private static final int BYTES_PER_BODY_BYTE = 3;
-
     /** The status 429 of a reservation that does not fit now. The reservation has had no effect. */
     static final class ShortageException extends StoreException {
         private static final long serialVersionUID = 1;
@@ -37,7 +34,7 @@ public final class MemoryBudget {
     private final String settingName;
     private final long limitBytes;
 
-    /** Oldest first. A refused request becomes the youngest, since it is about to release its memory. */
+    /** Oldest first. A refused request that does not wait becomes the youngest, since it is about to release its memory. */
     private final SequencedSet<Reservation> reservations = new LinkedHashSet<>();
 
     private final Map<String, Long> heldBytesByTenant = new HashMap<>();
@@ -51,7 +48,7 @@ public final class MemoryBudget {
 
     private final WaitingShare waitingShare;
 
-    /** The request that took {@link #reservedBytes} past the limit, while it stays there. */
+    /** The request that took {@link #reservedBytes} past the limit, while it stays there and the request can proceed. */
     private @Nullable Reservation exceedingReservation;
 
     /** @param settingName the setting of {@code limitBytes}, for error messages */
@@ -129,14 +126,17 @@ public final class MemoryBudget {
 
         private void acquireBytes(long byteCount, long requiredBytes) {
             synchronized (MemoryBudget.this) {
-                if (claim != null && isInRepeatableStep && !claim.tryGrowTo(heldBytes + byteCount)) {
+                if (claim != null && isInRepeatableStep && !claim.requestGrowth(byteCount)) {
+                    endExemption();
                     throw createShortage();
                 }
                 if (reservedBytes + byteCount > limitBytes && mayUseReserve(byteCount)) {
                     addReserveShare(byteCount);
                 } else if (reservedBytes + byteCount > limitBytes) {
                     if (!mayExceedLimit(requiredBytes)) {
-                        revokePriority();
+                        if (claim == null) {
+                            revokePriority();
+                        }
                         throw createShortage();
                     }
                     exceedingReservation = this;
@@ -162,8 +162,14 @@ public final class MemoryBudget {
             if (heldBytes == 0 || (exceedingReservation != null && !equals(exceedingReservation))) {
                 return false;
             }
+            // Only a request that the share lets finish may take the exemption, since it keeps its memory when refused.
+            if (claim != null && isInRepeatableStep && !claim.isOldestOfTenant()) {
+                return false;
+            }
+            // Waiting requests never release memory for one another, so they yield only to those that do not wait.
             long olderBytes = reservations.stream()
                     .takeWhile(other -> !equals(other))
+                    .filter(other -> claim == null || other.claim == null)
                     .mapToLong(other -> other.heldBytes)
                     .sum();
             // The second condition bounds the total if refused requests are slow to release their memory.
@@ -174,6 +180,10 @@ public final class MemoryBudget {
             if (heldBytes > 0) {
                 reservations.addLast(this);
             }
+            endExemption();
+        }
+
+        private void endExemption() {
             if (equals(exceedingReservation)) {
                 exceedingReservation = null;
             }
@@ -188,7 +198,7 @@ public final class MemoryBudget {
                 heldBytes += byteCount;
                 reservedBytes += byteCount;
                 if (claim != null) {
-                    claim.forceGrowthTo(heldBytes);
+                    claim.setHeldBytes(heldBytes);
                 }
                 addReserveShare(Math.min(0, heldBytes - reserveShareBytes));
                 addTenantBytes(heldBytesByTenant, tenant, byteCount);
@@ -207,42 +217,25 @@ public final class MemoryBudget {
         /** Returns whether the request may keep its memory, now that its shards do not take it. */
         boolean tryMarkAsWaiting() {
             synchronized (MemoryBudget.this) {
-                WaitingShare.Claim current = claim != null ? claim : tryCreateClaim(heldBytes, () -> false);
-                if (current != null) {
-                    current.markAsStalled();
+                if (claim == null && waitingShare.canHoldUnclaimedBytes(heldBytes)) {
+                    markAsAbleToWait(() -> false);
                 }
-                return current != null;
+                if (claim == null || !claim.tryMarkAsStalled()) {
+                    return false;
+                }
+                endExemption();
+                return true;
             }
         }
 
-        /**
-         * Claims what a body of {@code bodyBytes} needs before it is read, so that the request can be held whatever follows.
-         *
-         * @throws ShortageException if the share of waiting requests is used up
-         */
-        void markAsWaitingInAdvance(long bodyBytes, BooleanSupplier isWritable) {
+        /** Counts the request toward the {@link WaitingShare}. */
+        void markAsAbleToWait(BooleanSupplier isWritable) {
             synchronized (MemoryBudget.this) {
-                if (claim == null && tryCreateClaim(BYTES_PER_BODY_BYTE * bodyBytes, isWritable) == null) {
-                    throw createShortage();
+                if (claim == null) {
+                    claim = waitingShare.createClaim(requireNonNullElse(tenant, ""), isWritable);
+                    claim.setHeldBytes(heldBytes);
                 }
             }
-        }
-
-        /** As {@link #markAsWaitingInAdvance}, for a body that turns out to be larger. Does nothing without a claim. */
-        void raiseExpectedLength(long bodyBytes) {
-            if (claim != null) {
-                synchronized (MemoryBudget.this) {
-                    if (!claim.tryGrowTo(BYTES_PER_BODY_BYTE * bodyBytes)) {
-                        throw createShortage();
-                    }
-                }
-            }
-        }
-
-        private WaitingShare.@Nullable Claim tryCreateClaim(long byteCount, BooleanSupplier isWritable) {
-            WaitingShare.Claim created = waitingShare.createClaim(requireNonNullElse(tenant, ""), isWritable);
-            claim = created.tryGrowTo(byteCount) ? created : null;
-            return claim;
         }
 
         void setInRepeatableStep(boolean value) {

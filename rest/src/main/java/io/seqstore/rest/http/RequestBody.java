@@ -173,10 +173,10 @@ public final class RequestBody {
         }
     }
 
-    /** Makes {@link #tryHoldMemory} succeed from now on, or throws a {@link MemoryBudget.ShortageException}. */
-    synchronized void holdMemoryInAdvance(int receivedBytes, BooleanSupplier isWritable) {
+    /** Subjects the steps of {@link #callAtomically} to the {@link WaitingShare}. Requires that the tenant is known. */
+    synchronized void markAsAbleToWait(BooleanSupplier isWritable) {
         if (!isReleased) {
-            reservation.markAsWaitingInAdvance(Math.max(declaredLengthBytes, receivedBytes), isWritable);
+            reservation.markAsAbleToWait(isWritable);
         }
     }
 
@@ -255,9 +255,6 @@ public final class RequestBody {
         try (InputStream input = encoding.openStream(compressed)) {
             long initialBytes = Math.min(
                     maxLengthBytes, Math.min(expectedBytes, (long) MAX_CAPACITY_FACTOR * compressed.writerIndex()));
-            synchronized (this) {
-                reservation.raiseExpectedLength(initialBytes);
-            }
             ensureCapacity(initialBytes);
             // The buffer grows only for a byte that exists.
             for (int nextByte = input.read(); nextByte >= 0; nextByte = input.read()) {

@@ -7,10 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +36,9 @@ class HeldBulkMemoryIT {
 
     /** winston sends this action line. Its parameter {@code timeout} does not bound a hold. */
     private static final String BULK = "{\"index\":{},\"attempts\":0}\n{\"text\":\"" + "x".repeat(500_000) + "\"}\n";
+
+    private static final String SMALL_BULK = "{\"index\":{}}\n{\"text\":\"x\"}\n";
+    private static final String JAVA_METADATA = "es=8.19.0,jv=25,hl=2,t=8.19.0";
 
     private static final String INCOMPLETE_REQUEST =
             "POST /logs/_bulk HTTP/1.1\r\nHost: localhost\r\nContent-Length: 500000\r\n\r\n" + "x".repeat(400_000);
@@ -84,7 +93,7 @@ class HeldBulkMemoryIT {
                 .start()) {
             String bulk = BULK.replace(",\"attempts\":0", "");
             JsonClient client = cluster.getClient();
-            JsonClient javaClient = client.withHeader("x-elastic-client-meta", "es=8.19.0,jv=25,hl=2,t=8.19.0");
+            JsonClient javaClient = client.withHeader("x-elastic-client-meta", JAVA_METADATA);
             javaClient.post("/logs/_bulk", bulk).requireSuccess();
             List<Socket> uploads = new ArrayList<>();
             CompletableFuture<JsonResponse> response;
@@ -145,15 +154,7 @@ class HeldBulkMemoryIT {
                 responses.add(CompletableFuture.supplyAsync(
                         () -> heldClient.post("/_bulk", body), Thread::startVirtualThread));
             }
-            waitUntil(
-                    "a held bulk has been resent",
-                    () ->
-                            client
-                                    .get("/_tasks?actions=*bulk*")
-                                    .requireSuccess()
-                                    .findValues("running_time_in_nanos")
-                                    .stream()
-                                    .anyMatch(nanos -> nanos.asLong() > TimeUnit.SECONDS.toNanos(2)));
+            waitUntil("a held bulk has been resent", () -> hasOlderBulk(client, 2));
 
             byte[] healthyBody = compressBulk(actionLine.formatted("healthy"));
             assertThat(otherClient.post("/_bulk", healthyBody).text()).contains("\"errors\":false");
@@ -169,6 +170,94 @@ class HeldBulkMemoryIT {
                             .asInt())
                     .isEqualTo(BULK_COUNT);
         }
+    }
+
+    /** The Java client sends no length, so the buffers double. Together, two of them exceed the limit. */
+    @Test
+    void largeChunkedBulksAllFinish() throws Exception {
+        try (TestCluster cluster = startSmallNode();
+                HttpClient httpClient = HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .build()) {
+            cluster.getClient().put("/logs", null).requireSuccess();
+            byte[] body = SMALL_BULK
+                    .replace("\"x", "\"" + "x".repeat(200))
+                    .repeat(12_000)
+                    .getBytes(UTF_8);
+            HttpRequest request = HttpRequest.newBuilder(
+                            URI.create(cluster.getClient().getBaseUrl() + "/logs/_bulk?timeout=90s&filter_path=errors"))
+                    .header("Content-Type", "application/json")
+                    .header("x-elastic-client-meta", JAVA_METADATA)
+                    .POST(HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)))
+                    .build();
+
+            List<CompletableFuture<HttpResponse<String>>> responses = Stream.generate(
+                            () -> httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofString()))
+                    .limit(8)
+                    .toList();
+
+            assertThat(CompletableFuture.allOf(responses.toArray(CompletableFuture[]::new)))
+                    .succeedsWithin(80, TimeUnit.SECONDS);
+            assertThat(responses).allMatch(response -> response.join().body().contains("\"errors\":false"));
+        }
+    }
+
+    @Test
+    void unfinishedUploadsObstructNoOtherIndex() throws Exception {
+        try (TestCluster cluster = startSmallNode()) {
+            // The node ends the uploads after 60 s.
+            JsonClient client = cluster.getClient()
+                    .withHeader("x-elastic-client-meta", JAVA_METADATA)
+                    .withTimeout(Duration.ofSeconds(30));
+            List<Socket> uploads = new ArrayList<>();
+            try {
+                for (int number = 0; number < 3; number++) {
+                    uploads.add(
+                            new Socket("127.0.0.1", cluster.getNode("node-1").httpPort()));
+                    String start =
+                            "POST /slow-" + number + "/_bulk HTTP/1.1\r\nHost: localhost\r\nx-elastic-client-meta: "
+                                    + JAVA_METADATA + "\r\nContent-Length: 3000000\r\n\r\n" + SMALL_BULK;
+                    uploads.getLast().getOutputStream().write(start.getBytes(UTF_8));
+
+                    assertThat(client.post("/healthy/_bulk", SMALL_BULK).text()).contains("\"errors\":false");
+                }
+            } finally {
+                IOUtils.close(uploads);
+            }
+        }
+    }
+
+    /** Each round of the hold defers all items again. The other bulk fits only if the rounds leave no memory behind. */
+    @Test
+    void bulkThatWaitsForAPipelineKeepsItsMemoryConstant() throws Exception {
+        try (TestCluster cluster = startSmallNode()) {
+            JsonClient client = cluster.getClient();
+            JsonClient javaClient = client.withHeader("x-elastic-client-meta", JAVA_METADATA);
+            client.put("/waiting", Map.of("settings", Map.of("default_pipeline", "missing")))
+                    .requireSuccess();
+            CompletableFuture<JsonResponse> response = CompletableFuture.supplyAsync(
+                    () -> javaClient.post("/waiting/_bulk", SMALL_BULK.repeat(5000)), Thread::startVirtualThread);
+            waitUntil("the held bulk has had several rounds", () -> hasOlderBulk(client, 4));
+
+            String otherBulk = BULK.replace(",\"attempts\":0", "").repeat(2);
+            assertThat(client.post("/healthy/_bulk", otherBulk).text()).contains("\"errors\":false");
+            assertThat(javaClient.post("/healthy/_bulk", otherBulk).text()).contains("\"errors\":false");
+            client.put("/_ingest/pipeline/missing", Map.of("processors", List.of()))
+                    .requireSuccess();
+
+            assertThat(response.join().text()).contains("\"errors\":false");
+        }
+    }
+
+    private static TestCluster startSmallNode() throws Exception {
+        return TestCluster.builder(1)
+                .withSetting("http.max_in_flight_bytes", "8mb")
+                .start();
+    }
+
+    private static boolean hasOlderBulk(JsonClient client, int ageSeconds) {
+        return client.get("/_tasks?actions=*bulk*").requireSuccess().findValues("running_time_in_nanos").stream()
+                .anyMatch(nanos -> nanos.asLong() > TimeUnit.SECONDS.toNanos(ageSeconds));
     }
 
     private static byte[] compressBulk(String actionLine) throws IOException {

@@ -89,6 +89,9 @@ public final class MemoryBudget {
         /** Whether the request is in a step that it repeats after a shortage, so that the growth of {@link #claim} can be refused. */
         private boolean isInRepeatableStep;
 
+        /** Whether the budget has refused a step that is not repeatable, such as a pipeline, since the last {@link #tryMarkAsWaiting}. */
+        private boolean hasLackedMemory;
+
         private @Nullable String tenant;
         private String owner = "";
 
@@ -137,6 +140,7 @@ public final class MemoryBudget {
                         if (claim == null) {
                             revokePriority();
                         }
+                        hasLackedMemory = !isInRepeatableStep;
                         throw createShortage();
                     }
                     exceedingReservation = this;
@@ -217,6 +221,11 @@ public final class MemoryBudget {
         /** Returns whether the request may keep its memory, now that its shards do not take it. */
         boolean tryMarkAsWaiting() {
             synchronized (MemoryBudget.this) {
+                // A shortage is no outage: the request proceeds once it gets the exemption.
+                if (claim != null && hasLackedMemory) {
+                    hasLackedMemory = false;
+                    return true;
+                }
                 if (claim == null && waitingShare.canHoldUnclaimedBytes(heldBytes)) {
                     markAsAbleToWait(() -> false);
                 }

@@ -86,6 +86,23 @@ class WaitingShareTest {
     }
 
     @Test
+    void requestsWhosePipelinesLackMemoryAreHeldAndFinishInTurn() {
+        List<Request> requests = List.of(startRequest("a", 1000), startRequest("b", 4500), startRequest("c", 4500));
+        requests.forEach(request -> request.reservation.setInRepeatableStep(false));
+        assertThat(requests.getFirst().tryGrowBy(3000)).isTrue();
+
+        for (Request request : requests.subList(1, 3)) {
+            assertThat(request.tryGrowBy(3000)).isFalse();
+            request.stall();
+        }
+
+        for (Request request : requests) {
+            assertThat(request.tryGrowBy(3000)).isTrue();
+            request.reservation.releaseAll();
+        }
+    }
+
+    @Test
     void growingRequestsAllFinish() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             simulateRequests(seed, List.of("green"));
@@ -111,7 +128,7 @@ class WaitingShareTest {
         for (int number = 0; number < 40; number++) {
             Request request = new Request(
                     tenantPrefixes.get(random.nextInt(tenantPrefixes.size())) + random.nextInt(tenantCount));
-            request.requiredBytes = 1 + random.nextInt(maxRequiredBytes);
+            request.requiredBytes = 1L + random.nextInt(maxRequiredBytes);
             requests.add(request);
         }
         for (int step = 0; !requests.isEmpty(); step++) {

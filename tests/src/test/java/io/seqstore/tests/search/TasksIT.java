@@ -1,6 +1,7 @@
 package io.seqstore.tests.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
@@ -190,6 +191,10 @@ class TasksIT {
                 .contains("total;dur=", "query;dur=", "node;dur=", "queue;dur=", "execution;dur=");
         assertThat(bulk.headers().firstValue("Server-Timing").orElseThrow())
                 .contains("prepare;dur=", "write;dur=", "attempts=1", "primary;dur=");
+        // A separate thread writes the log, and the line of the bulk is the last.
+        Polling.waitUntil(
+                "the bulk is logged",
+                () -> assertDoesNotThrow(() -> cluster.readLog("node-1")).contains("items=[1]"));
         assertThat(cluster.readLog("node-1"))
                 .containsPattern("index=\\[logged] threshold=\\[debug].*execution;dur.*number:2")
                 .containsPattern("index=\\[logged] threshold=\\[info]")

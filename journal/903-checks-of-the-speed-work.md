@@ -10,7 +10,7 @@ It judged two test changes weaker: the seeded sample no longer waits until the o
 A second reader of the changed checks found these weaker too: `BacklogControllerTest` (0.85 where 0.89 would hold), one wait of `HeldBulkMemoryIT` that nothing asserts, and the older sweeps of `SalvageSweepTest`, which stay at level 3.
 By reading, 0.4.0 skips each new trailing field, and no simulator checker changed.
 
-**salvage-1 is open,** and was found by reading only. [916](916-flushes-of-small-copies.md) compresses unsealed rows with `compressBlockFast`, but `RepairVerifier.hasOriginalCompression` accepts only the frame of `compressBlock`.
+**[salvage-1](salvage-1-repair-of-unsealed-rows.md),** since fixed, was found by reading only. [916](916-flushes-of-small-copies.md) compresses unsealed rows with `compressBlockFast`, but `RepairVerifier.hasOriginalCompression` accepts only the frame of `compressBlock`.
 So a salvage rejects the correct repair of one byte there. It must accept both, and the sweep must cover unsealed batches.
 
 ## Not verified

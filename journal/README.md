@@ -5,21 +5,21 @@ test or review that found it. Entries describe the code of their time, and curre
 
 | Component | Design decisions | Bugs |
 |---|---|---|
-| Replication and recovery | [18](#replication-and-recovery) | [61](#bugs-replication-and-recovery) |
-| Failure detection and overload | [18](#failure-detection-and-overload) | [21](#bugs-failure-detection-and-overload) |
-| Storage and the column format | [25](#storage-and-the-column-format) | [44](#bugs-storage-and-the-column-format) |
-| HTTP, transport and the write path | [24](#http-transport-and-the-write-path) | [93](#bugs-http-transport-and-the-write-path) |
-| Search index and mappings | [36](#search-index-and-mappings) | [67](#bugs-search-index-and-mappings) |
-| Queries and aggregations | [31](#queries-and-aggregations) | [63](#bugs-queries-and-aggregations) |
-| Controllers | [14](#controllers) | [29](#bugs-controllers) |
+| Replication and recovery | [18](#replication-and-recovery) | [63](#bugs-replication-and-recovery) |
+| Failure detection and overload | [18](#failure-detection-and-overload) | [26](#bugs-failure-detection-and-overload) |
+| Storage and the column format | [25](#storage-and-the-column-format) | [51](#bugs-storage-and-the-column-format) |
+| HTTP, transport and the write path | [24](#http-transport-and-the-write-path) | [112](#bugs-http-transport-and-the-write-path) |
+| Search index and mappings | [36](#search-index-and-mappings) | [83](#bugs-search-index-and-mappings) |
+| Queries and aggregations | [31](#queries-and-aggregations) | [70](#bugs-queries-and-aggregations) |
+| Controllers | [14](#controllers) | [30](#bugs-controllers) |
 | Allocation and restarts | [12](#allocation-and-restarts) | [24](#bugs-allocation-and-restarts) |
-| Catalog, lifecycle and tenants | [13](#catalog-lifecycle-and-tenants) | [42](#bugs-catalog-lifecycle-and-tenants) |
-| Snapshots and archives | [4](#snapshots-and-archives) | [63](#bugs-snapshots-and-archives) |
-| Upgrades | [5](#upgrades) | [26](#bugs-upgrades) |
-| Security | [2](#security) | [21](#bugs-security) |
-| Commands, clients and monitoring | [3](#commands-clients-and-monitoring) | [61](#bugs-commands-clients-and-monitoring) |
+| Catalog, lifecycle and tenants | [13](#catalog-lifecycle-and-tenants) | [45](#bugs-catalog-lifecycle-and-tenants) |
+| Snapshots and archives | [4](#snapshots-and-archives) | [74](#bugs-snapshots-and-archives) |
+| Upgrades | [5](#upgrades) | [30](#bugs-upgrades) |
+| Security | [2](#security) | [35](#bugs-security) |
+| Commands, clients and monitoring | [3](#commands-clients-and-monitoring) | [63](#bugs-commands-clients-and-monitoring) |
 | Benchmarks and scale runs | [16](#benchmarks-and-scale-runs) |  |
-| Tests, reviews and code structure | [32](#tests-reviews-and-code-structure) | [5](#bugs-tests-reviews-and-code-structure) |
+| Tests, reviews and code structure | [35](#tests-reviews-and-code-structure) | [5](#bugs-tests-reviews-and-code-structure) |
 
 ## Design decisions
 
@@ -350,6 +350,9 @@ test or review that found it. Entries describe the code of their time, and curre
 | [901 Tests that asserted how much happened in a time](901-tests-that-counted-on-time.md) | Fault points, or more rounds of the workload, replace the races. |
 | [902 Checks of the first fixes of 0.5.0](902-checks-of-the-first-fixes.md) | Independent tests found regressions in most groups of fixes; what is unverified. |
 | [903 Checks of the speed work and the second fixes of 0.5.0](903-checks-of-the-speed-work.md) | Eight bugs were found; what is unverified, and the costs in availability. |
+| [950 Two general tests, and the tests that had become weaker](950-general-and-restored-tests.md) | A leak check at the close of each test cluster, a sweep of the limits, and the tests that were made strict again. |
+| [951 A differential test of physical states](951-differential-test-of-states.md) | One seeded corpus gives the same answers in seven states, with and without shortcuts. |
+| [952 Checks of the speed work, and of the remaining fixes of 0.5.0](952-checks-of-the-remaining-fixes.md) | What the independent tests found, the costs, and what is unverified. |
 
 ## Bugs
 
@@ -416,6 +419,8 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A point in time returned documents of another history](segments-8-point-in-time-reads-other-history.md)
 - [Advice after lost metadata overwrote the newest copy](upgrade-1-promotion-overwrites-newer-copy.md)
 - [A forced promotion opened its shard empty](upgrade-8-forced-promotion-opens-empty-shard.md)
+- [Nothing bounded what a node held above gaps](open-26-batches-above-a-gap.md)
+- [A shard stayed red after an orderly shutdown](upgrade-9-orderly-stop-and-new-address.md)
 
 ### Bugs: failure detection and overload
 
@@ -440,6 +445,11 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A primary that received no large packets removed its only replica](links-3-primary-without-large-packets.md)
 - [Faults under overload stalled writes, and a paused node kept returning](open-35-faults-under-overload.md)
 - [Healthy copies were removed under load](open-46-healthy-copies-removed.md)
+- [A ring of one-way links stopped every shard](links-4-ring-of-one-way-links.md)
+- [A cut-off primary kept its role if its eligible copies had restarted](links-6-restarted-copies-behind-a-cut-off-primary.md)
+- [A node that answered no HTTP request stayed live and ready](open-24-stalled-http-thread.md)
+- [A full relay dropped the frames that its pending writes waited for](relays-1-full-relay-drops-replication.md)
+- [With two data nodes, a fault of one made the other unready](relays-2-healthy-node-unready.md)
 
 ### Bugs: storage and the column format
 
@@ -487,6 +497,13 @@ test or review that found it. Entries describe the code of their time, and curre
 - [One flipped bit lost all ids of a batch that had an id with U+FFFD](resend-2-repair-beside-a-replacement-character.md)
 - [One damaged sector cost a salvage up to 32,768 documents](open-4-parity-for-one-sector.md)
 - [Deleting indices could stop a node's storage](wal-1-control-file-during-deletions.md)
+- [Stored files stayed mapped until writes were refused](limits-5b-stored-files-stay-mapped.md)
+- [Temporary files left a node at the flood stage](open-53-temporary-files-start-the-hysteresis.md)
+- [A salvage rejected the right repair of unsealed rows](salvage-1-repair-of-unsealed-rows.md)
+- [An update of a document with a large array at `@timestamp` ended the node](sixth-1-tree-of-a-timestamp.md)
+- [An estimate still changes if the mapping reads a time out of range](sixth-2-time-out-of-range.md)
+- [An upgraded node wrote a batch format of level 4 before the finalization](sixth-3-later-format-before-the-finalization.md)
+- [A salvage lost a batch with parity to one damaged sector](tools-1-parity-after-a-small-batch.md)
 
 ### Bugs: HTTP, transport and the write path
 
@@ -583,6 +600,25 @@ test or review that found it. Entries describe the code of their time, and curre
 - [`append` stored duplicate numbers](suite-9-append-stores-duplicate-numbers.md)
 - [A pipeline tripled the size of each emoji](suspects-15-pipeline-triples-emoji.md)
 - [A conditional did not promote its branches](suspects-16-conditional-without-promotion.md)
+- [A tenant took another's memory reserve by naming its index](access-11-foreign-index-takes-reserve.md)
+- [Large chunked bulks of the Java client deadlocked on a healthy node](fifth-1-deadlock-of-large-bulks.md)
+- [Held bulks still stopped healthy indices](fifth-2-held-bulks-of-unknown-outages.md)
+- [After a slow upload, a batch of syslog-ng was stored in part and resent without end](fifth-3-partial-write-after-slow-upload.md)
+- [Two unfinished uploads stopped the held clients of all tenants](fifth-4-claims-of-unfinished-uploads.md)
+- [A held bulk whose pipeline lacked memory was resent forever](fifth-5-pipeline-without-memory.md)
+- [A write that outlasted a stop was logged as an internal error](links-5-write-that-outlasts-a-stop.md)
+- [Held bulks of a red index stopped the Java clients of healthy ones](load-2-held-bulks-stop-healthy-indices.md)
+- [Compressed held bulks took all write memory](load-3-share-of-held-bulks.md)
+- [Under overload, OTLP exports outlasted their exporter's timeout](otlp-1-hold-without-its-waits.md)
+- [A script's regular expression overflowed the stack earlier than in 0.4.0](regex-1-stack-of-a-repeated-group.md)
+- [Pinned bulks lost the lines of a blocked write index](senders-1-blocked-write-index-of-a-pinned-bulk.md)
+- [Grok took exponential time on a syslog line with a long host name](senders-2-exponential-syslog-pattern.md)
+- [A held bulk passed one line per second through its pipeline](senders-3-pipeline-of-a-held-bulk.md)
+- [Winston with compression was not held](senders-4-compressed-winston.md)
+- [Slow readers of failed bulks got valid writes refused](slow-readers-2-failed-bulks.md)
+- [A long index name blocked the HTTP event loops](third-3-long-name-blocks-event-loop.md)
+- [The `date` processor took a late Indian line for Israeli time (partly fixed)](zones-1-late-line-takes-another-zone.md)
+- [The format `z` refused zone names that 0.4.0 accepted](zones-2-zone-names-refused.md)
 
 ### Bugs: search index and mappings
 
@@ -653,6 +689,22 @@ test or review that found it. Entries describe the code of their time, and curre
 - [An ignored string matches in a segment of 0.4.0 (open)](views-2-ignored-string-in-an-old-segment.md)
 - [A line whose timestamp had no single reading matched no time range](open-12-timestamps-without-a-single-reading.md)
 - [Zone abbreviations gave wrong instants](reports-2-zone-abbreviations.md)
+- [Two documents of one tenant stopped the searches of another](access-6-slow-analyzer-holds-indexing-threads.md)
+- [An update or a restore changed an estimated timestamp](estimates-1-estimated-timestamp-changes.md)
+- [A line with an object as its timestamp matched no time range](estimates-2-object-as-timestamp.md)
+- [Verified pages make lookups in a large dictionary slower](fourth-1-lookups-in-verified-pages.md)
+- [Deleting many shards paused writes](loops-1-unmapping-on-the-shard-loop.md)
+- [The first search after a flood waits for the whole backlog](loops-2-first-search-after-a-flood.md)
+- [A force-promoted copy rebuilt its search index at the next restart](loops-3-force-promoted-index-is-rebuilt.md)
+- [Merges and appends to tails were outside the indexing memory](open-27-merges-and-appends-outside-the-budget.md)
+- [Each version of a tail took heap that no budget counted](open-28-versions-of-a-tail.md)
+- [Open scrolls exhausted the heap of an index that got overwrites](segments-4-scrolls-retain-deletions.md)
+- [A point in time exhausted the heap after its copy had moved](segments-5-restored-terms-after-a-move.md)
+- [A segment that was truncated during a search aborted the JVM](segments-6-truncation-aborts-the-process.md)
+- [`PUT _mapping` with `_restored_fields` conflicted with itself](streams-13-listed-fields-conflict.md)
+- [A search returned a wrong sum while a page of its index was overwritten](suspects-13-damage-during-a-search.md)
+- [A long `char_group` made its index unsearchable](suspects-25-long-char-group.md)
+- [A shard with a slow pattern was never indexed beside other ingest](third-4-slow-shard-never-indexed.md)
 
 ### Bugs: queries and aggregations
 
@@ -719,6 +771,13 @@ test or review that found it. Entries describe the code of their time, and curre
 - [`WHERE` and `BY` saw other values than a text column showed](piped-9-text-is-read-from-wrong-keyword.md)
 - [Prefix and wildcard terms skipped a `pattern_replace` char filter](queries-5-wildcard-skips-char-filter.md)
 - [A seeded `random_sampler` changed when another index became idle](queries-6-seeded-sample-changes.md)
+- [Scrolls on append-only logs got a 429 that the manual did not name](fourth-3-scrolls-on-tails.md)
+- [A search of an open point in time got 404 after its coordinator was paused](load-1-point-in-time-after-a-pause.md)
+- [A point in time failed although another copy had its sources](open-48-view-of-a-failed-copy.md)
+- [A full search queue failed a search that an idle copy could serve](open-55-full-search-queue.md)
+- [Short queries ignored the time limit](piped-2-short-queries-ignore-time-limit.md)
+- [`auto_date_histogram` was refused on several segments](queries-4-auto-date-histogram-on-several-segments.md)
+- [ES|QL returned other first rows for a sort by a double with -0.0](states-1-negative-zero-in-esql-sorts.md)
 
 ### Bugs: controllers
 
@@ -751,6 +810,7 @@ test or review that found it. Entries describe the code of their time, and curre
 - [An erased controller was elected by the votes for its earlier process](simulator-950492100-vote-for-an-earlier-process.md)
 - [A Raft follower never catches up](simulator-follower-past-the-snapshot.md)
 - [A sole voter ended healthy controllers](tools-4-sole-voter-ends-nodes.md)
+- [The controllers had no quorum above a round trip of 500 ms](core-1-no-quorum-on-slow-links.md)
 
 ### Bugs: allocation and restarts
 
@@ -823,6 +883,9 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A cut-off node reported stale usage as exact](failover-3-stale-usage.md)
 - [After a failover and the rollover of an alias, a stored bulk got 503](last-3-alias-rollover-hides-a-stored-result.md)
 - [A template with an alias that no index could get was accepted](streams-7-template-alias-rejects-lines.md)
+- [Updates stored hundreds of times the rate limit](access-10-updates-bypass-rate-limit.md)
+- [Generated ids got 429 below the rate limit](failover-5-generated-ids-refused-below-rate-limit.md)
+- [Late lines expired early if the node of a rollover stopped](rollover-node-stops-before-its-confirmation.md)
 
 ### Bugs: snapshots and archives
 
@@ -889,6 +952,17 @@ test or review that found it. Entries describe the code of their time, and curre
 - [An orderly stop skipped a scheduled snapshot](streams-6-orderly-stop-skips-snapshot.md)
 - [A restored read-only index became the write index](streams-8-restored-write-index-is-read-only.md)
 - [A restored component broke a newer template](streams-9-restored-component-breaks-template.md)
+- [An abandoned upload left blobs if its node and its coordinator died](abandoned-upload-of-a-dead-node.md)
+- [One tenant's index setting made all snapshots fail](access-5-long-setting-name-breaks-snapshots.md)
+- [A hung store stalled the rollover of unrelated aliases](archive-9-hung-store-stalls-rollovers.md)
+- [A skipped archive does not know the keys of a flattened field](fourth-2-skipped-archive-and-flattened-keys.md)
+- [One hung read blocked the deletions of a snapshot policy that had moved](fourth-4-hung-read-blocks-a-moved-policy.md)
+- [A restore from S3 stayed incomplete, and its snapshot was gone](restore-loses-its-lock-at-its-start.md)
+- [A policy from a snapshot of 0.1.0 removed replicas](restored-policy-removes-replicas.md)
+- [A hung store kept indices from being archived in another repository](suspects-19-hung-store-stalls-other-archives.md)
+- [`wait_for_snapshot` stalled if a dedicated controller lacked the mount](suspects-21-controller-lacks-the-mount.md)
+- [Searches of recent time got 503 while the store of an old archive failed](suspects-22-recent-search-reads-an-archive.md)
+- [One stalled S3 request failed a running snapshot](suspects-24-stalled-s3-request.md)
 
 ### Bugs: upgrades
 
@@ -918,6 +992,10 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A new pipeline failed on nodes of 0.4.0](second-5-new-pipeline-fails-on-previous-release.md)
 - [Upgrade-2, upgrade-3 and suspects-12: Searches merged values of different units beside 0.3.0](upgrade-2-values-of-mixed-releases.md)
 - [A stored `index.write.rate_limit` prevented new indices until the finalization](upgrade-4-stored-rate-limit-refuses-writes.md)
+- [After a lost finalization, a new disk never got its copy](suspects-18-lost-finalization.md)
+- [Restarting two nodes of a running 0.2.0 cluster could not be undone](suspects-23-upgraded-majority-ends-rollback.md)
+- [A restore in a mixed cluster took an intact snapshot for corrupt](upgrade-5-restore-of-a-later-format.md)
+- [An alias filter was unreadable after a rollback](upgrade-7-alias-filter-after-rollback.md)
 
 ### Bugs: security
 
@@ -942,6 +1020,20 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A key with `role_descriptors` as an array had all privileges of its owner](access-8-descriptors-of-another-type.md)
 - [A deleted API key kept deleting documents](access-9-revoked-key-keeps-deleting.md)
 - [A waiting health request got its result after its key was deleted](resend-3-waiting-health-outlives-its-key.md)
+- [One tenant's key made the listing of keys fail](access-13-nested-metadata-breaks-listing.md)
+- [A role for a data stream could not delete by query once an index was added](access-14-added-index-blocks-delete-by-query.md)
+- [`_has_privileges` contradicted the real access to a backing index](access-15-has-privileges-contradicts-access.md)
+- [One index took the shard limit of the cluster](access-18-tenant-takes-shard-limit.md)
+- [A tenant's API keys exhausted the heap, even after their deletion](access-4-key-metadata-exhausts-heap.md)
+- [One tenant's keys took all scrolls and background tasks of a node](access-7-keys-exhaust-shared-quotas.md)
+- [The check of a credential ignored the `timeout` of a write](core-2-credential-check-ignores-timeout.md)
+- [A bulk that waited for memory was written after its user was deleted](load-4-write-after-revocation.md)
+- [Erased disks and removed nodes undid a revocation](open-38-erased-disks-undo-a-revocation.md)
+- [A tenant's key kept its privileges after its owner lost them](open-40-key-outlives-its-owner.md)
+- [Date math that 0.2.0 stored rolled over into another tenant's names](open-42-stored-date-math-reaches-another-tenant.md)
+- [A deletion by `username` left earlier API keys valid](suspects-17-deletion-by-username-omits-keys.md)
+- [`_has_privileges` denied a write through an alias that succeeds](third-1-has-privileges-on-an-alias.md)
+- [A change of a key's owner ends the key's background work](third-2-change-of-the-owner-ends-work.md)
 
 ### Bugs: commands, clients and monitoring
 
@@ -1006,6 +1098,8 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A piped result was cut or narrowed without a note](logview-4-piped-result-without-note.md)
 - [Lines of one millisecond were in the order of arrival](logview-5-order-within-a-millisecond.md)
 - [Follow never started after a failed first request](logview-6-follow-after-failed-first-request.md)
+- [A scrape during a failover missed a shard or counted it twice](open-22-scrape-during-a-failover.md)
+- [`search --follow` stopped at long lines](shippers-5-follow-stops-at-long-lines.md)
 
 ### Bugs: tests, reviews and code structure
 

@@ -18,10 +18,10 @@ All tests and reviews were made by models. Three independent tests took the core
 | Fixed | tools-1, senders-1 to senders-4, load-1 to load-4, states-1, estimates-2, zones-2, regex-1 |
 | Caused by these fixes, and fixed | third-1, third-3, third-4, relays-1, relays-2, fourth-4, fifth-1, fifth-3 to fifth-5, sixth-1 |
 | Fixed in part | fifth-2, sixth-3, otlp-1 |
-| Open | fourth-1, fourth-2, sixth-2, loops-2 |
+| Open | eighth-1 to eighth-4, fourth-1, fourth-2, sixth-2, loops-2 |
 | Deliberate, with an upgrade step | third-2, fourth-3 |
 
-Six of the first seven tests of fixes found a regression. The memory of held bulks was redesigned twice, and the second design gives up a part of open-2 ([fifth-2](fifth-2-held-bulks-of-unknown-outages.md)).
+Six of the seven tests of fixes found a regression. The memory of held bulks was redesigned twice, and the second design gives up a part of open-2 ([fifth-2](fifth-2-held-bulks-of-unknown-outages.md)) and still has a deadlock ([eighth-1](eighth-1-deadlock-after-an-outage.md)).
 
 ## Costs
 

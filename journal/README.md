@@ -8,7 +8,7 @@ test or review that found it. Entries describe the code of their time, and curre
 | Replication and recovery | [18](#replication-and-recovery) | [63](#bugs-replication-and-recovery) |
 | Failure detection and overload | [18](#failure-detection-and-overload) | [26](#bugs-failure-detection-and-overload) |
 | Storage and the column format | [25](#storage-and-the-column-format) | [51](#bugs-storage-and-the-column-format) |
-| HTTP, transport and the write path | [24](#http-transport-and-the-write-path) | [112](#bugs-http-transport-and-the-write-path) |
+| HTTP, transport and the write path | [24](#http-transport-and-the-write-path) | [116](#bugs-http-transport-and-the-write-path) |
 | Search index and mappings | [36](#search-index-and-mappings) | [83](#bugs-search-index-and-mappings) |
 | Queries and aggregations | [31](#queries-and-aggregations) | [70](#bugs-queries-and-aggregations) |
 | Controllers | [14](#controllers) | [30](#bugs-controllers) |
@@ -619,6 +619,10 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A long index name blocked the HTTP event loops](third-3-long-name-blocks-event-loop.md)
 - [The `date` processor took a late Indian line for Israeli time (partly fixed)](zones-1-late-line-takes-another-zone.md)
 - [The format `z` refused zone names that 0.4.0 accepted](zones-2-zone-names-refused.md)
+- [Waiting bulks deadlock after a short outage](eighth-1-deadlock-after-an-outage.md)
+- [A recovered index waits for the outage of another](eighth-2-recovered-index-waits.md)
+- [Uploads that an outage interrupts keep the whole budget](eighth-3-interrupted-uploads-keep-the-budget.md)
+- [Winston duplicates and loses lines of a bulk that never fits](eighth-4-oversized-winston-bulk.md)
 
 ### Bugs: search index and mappings
 

@@ -23,6 +23,10 @@ All tests and reviews were made by models. Three independent tests took the core
 
 Six of the seven tests of fixes found a regression. The memory of held bulks was redesigned twice, and the second design gives up a part of open-2 ([fifth-2](fifth-2-held-bulks-of-unknown-outages.md)) and still has a deadlock ([eighth-1](eighth-1-deadlock-after-an-outage.md)).
 
+## The first scripts of all bugs
+
+On the code of db990647, 294 of 310 pass and none fails. Fourteen more wait for feature level 3, and pass once changed to 4. The other two cannot run, for the reasons in [902](902-checks-of-the-first-fixes.md#scripts-of-earlier-bugs).
+
 ## Costs
 
 [Performance](../docs/performance.md#against-040) has the runs against 0.4.0: rollovers are about a quarter slower, and creations a little. Ingest and searches are not, except for [fourth-1](fourth-1-lookups-in-verified-pages.md).

@@ -40,7 +40,8 @@ Under overload, OTLP exports got about three times as many 429s after the first 
 - No independent test has tried the fixes of third-1, third-3, fourth-4, sixth-1, sixth-3, relays-1, relays-2, tools-1 and links-2, or the quorum on slow links: this kernel has no queueing discipline for a delay.
 - The new verdict of an unreachable node has not run on many machines. Its log line, `neither directly nor through a relay`, must not appear under plain overload.
 - Many new tests on processes ran fewer than 20 times on one busy core, among them the general sweeps, the expected failures, and those of links, upgrades and credentials. Several tests were written with their fixes, and not seen to fail.
-- The restorations that followed the reviews of tests, such as that of `LargePageIT`, had no second reader. The test of suspects-19 starts its timed part later than before.
+- A second reader found the changed fault tests, harness and simulator as strict as before, and no checker changed. `LargePageIT` is still weaker: it accepts any number of logged evictions, and counts their 2 s from the request.
+  `TasksIT` now waits for the asynchronous log, and the test of suspects-19 starts its timed part later. The restorations outside the fault tests had no second reader.
 - The leak check sees neither request memory nor pins, and skips clusters with faults. The differential corpus has not run on a mixed cluster. The simulator ran about 9,000 new seeds, not a million.
 - A search that can never fit gets 429, because `search --follow` and 0.4.0's manual rely on it.
 

@@ -51,7 +51,7 @@ final class RandomWorkload {
     /** Schedules a few requests within the next {@code spanMillis}. */
     void scheduleBurst(ShardId shardId, int spanMillis) {
         for (int remaining = scheduler.getRandom().nextInt(maxBurstSize) + 1; remaining > 0; remaining--) {
-            scheduler.scheduleEvent(scheduler.getRandom().nextInt(spanMillis), () -> sendRequest(shardId));
+            cluster.getClient().scheduleRequest(scheduler.getRandom().nextInt(spanMillis), () -> sendRequest(shardId));
         }
     }
 

@@ -7,6 +7,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.port.CopyStatus;
@@ -47,6 +48,9 @@ public final class ClusterChecker {
 
     /** The last incarnation of each node that an operator has declared lost. */
     private final Map<String, Long> declaredLostIncarnationsByNode = new HashMap<>();
+
+    /** Every request of a primary for a change of its in-sync set, committed or not. */
+    private final Set<InSyncRequest> inSyncRequests = new HashSet<>();
 
     private record CopyKey(ShardId shardId, String nodeName) {}
 
@@ -199,6 +203,10 @@ public final class ClusterChecker {
         corruptIncarnations.put(new CopyKey(shardId, nodeName), incarnation);
     }
 
+    void recordInSyncRequest(InSyncRequest request) {
+        inSyncRequests.add(request);
+    }
+
     void recordFilesDeleted(ShardId shardId, String nodeName) {
         ShardMetadata shard = cluster.getController().getMetadata().findShard(shardId);
         boolean wasIntact = intactCopies.remove(new CopyKey(shardId, nodeName));
@@ -301,7 +309,9 @@ public final class ClusterChecker {
         boolean proven = metadata.isCopyProven(
                 previous, requireNonNull(shard.findAssignedCopy(requireNonNull(shard.primaryNode()))));
         // One log entry can hold the previous primary's admission of a copy, and that copy's promotion.
-        boolean admitted = previous.primaryNode() != null && hasSurvived(requireNonNull(shard.findPrimary()));
+        InSyncCopy promoted = requireNonNull(shard.findPrimary());
+        boolean admitted =
+                previous.primaryNode() != null && (hasSurvived(promoted) || isDelayedAdmission(previous, promoted));
         if (anyRestored
                 && !proven
                 && !admitted
@@ -323,6 +333,17 @@ public final class ClusterChecker {
         countStateIf(
                 previous.findEligibleCopy(requireNonNull(shard.primaryNode())) != null,
                 Coverage.State.ELIGIBLE_COPY_PROMOTED);
+    }
+
+    /** Returns whether the primary of {@code previous} asked to admit {@code member}, whose process has ended since and so cannot serve an image. */
+    private boolean isDelayedAdmission(ShardMetadata previous, InSyncCopy member) {
+        NodeProcess process = cluster.getNode(member.nodeName()).findProcess();
+        return (process == null || process.getIncarnation() != member.incarnation())
+                && !previous.inSyncCopies().contains(member)
+                && inSyncRequests.stream()
+                        .anyMatch(request -> request.shardId().equals(previous.shardId())
+                                && request.primaryTerm() == previous.primaryTerm()
+                                && request.inSyncCopies().contains(member));
     }
 
     private void countPromotion(ShardMetadata previous, ShardMetadata shard) {

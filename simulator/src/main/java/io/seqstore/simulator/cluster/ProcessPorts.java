@@ -217,6 +217,7 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
 
     @Override
     public void submitInSyncRequest(InSyncRequest request) {
+        cluster.getChecker().recordInSyncRequest(request);
         reportStage("IN_SYNC_REQUEST", request.shardId());
         process.getControlClient().getClient().submitInSyncRequest(request);
     }

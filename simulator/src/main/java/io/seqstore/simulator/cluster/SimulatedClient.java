@@ -56,6 +56,7 @@ public final class SimulatedClient {
     private long maxMetadataLagMillis;
     private long firstRequestMillis = -1;
     private int sourceCount;
+    private int scheduledRequestCount;
 
     SimulatedClient(SimulatedCluster cluster, Scheduler scheduler) {
         this.cluster = cluster;
@@ -73,12 +74,21 @@ public final class SimulatedClient {
         wrongClockProbability = probability;
     }
 
-    /** Returns whether a write, or a read whose process still runs, has no answer. */
+    /** Runs {@code sendRequest} after {@code delayMillis}. The request counts as pending from now on. */
+    public void scheduleRequest(long delayMillis, Runnable sendRequest) {
+        scheduledRequestCount++;
+        scheduler.scheduleEvent(delayMillis, () -> {
+            scheduledRequestCount--;
+            sendRequest.run();
+        });
+    }
+
+    /** Returns whether a request is scheduled, or whether a write, or a read whose process still runs, has no answer. */
     public boolean hasPendingRequests() {
         processesByRead
                 .entrySet()
                 .removeIf(read -> read.getKey().isDone() || !read.getValue().isRunning());
-        return !coordinators.isEmpty() || !processesByRead.isEmpty();
+        return scheduledRequestCount > 0 || !coordinators.isEmpty() || !processesByRead.isEmpty();
     }
 
     /** Builds a request of {@code items}, each with a unique source except that all updates have the same body. */

@@ -92,8 +92,13 @@ public final class PromotionInspector {
         if (empty && target != null && target.failure() != null) {
             requireDiscardableCopy(nodeName, target);
         }
+        AssignedCopy targetCopy = shard.findAssignedCopy(nodeName);
         var conditions = new PromotionConditions(
-                empty, metadata.getNode(nodeName).incarnation(), target == null ? 0 : target.copyId(), lostNodes);
+                empty,
+                metadata.getNode(nodeName).incarnation(),
+                target == null ? 0 : target.copyId(),
+                targetCopy != null && targetCopy.failed(),
+                lostNodes);
         return new Command.PromoteStaleCopy(shard.shardId(), shard.historyId(), nodeName, conditions);
     }
 

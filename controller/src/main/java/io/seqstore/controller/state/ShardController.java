@@ -183,7 +183,11 @@ final class ShardController {
                     "has changed on node [" + node.name() + "] since its copy was checked; repeat the command");
             // Beside an earlier release, the node would take the promotion of a failed candidate for an empty one.
             requireCondition(
-                    conditions.empty() || copy == null || !copy.failed() || shard.findCandidate(node.name()) == null,
+                    conditions.empty()
+                            || conditions.markedFailed()
+                            || copy == null
+                            || !copy.failed()
+                            || shard.findCandidate(node.name()) == null,
                     shard,
                     "has failed on node [" + node.name() + "] since its copy was checked");
             discardsCopy = conditions.empty() && inspected;

@@ -86,6 +86,33 @@ class ForcedPromotionScenarioTest extends Scenario {
     }
 
     @Test
+    void candidateOnAnImageOfAnEarlierHistoryCanBeForced() {
+        runStaleReplicaAlone();
+        Runnable restoreImage = captureRecentImages(replicaA);
+        assertThat(controller.commitCommand(createCommand(replicaA))).isPresent();
+        assertReadable(List.of("id-0"));
+        restoreImage.run();
+        replicaA.startProcess();
+
+        assertFailedCandidateCanBeForced(replicaA, "id-0");
+    }
+
+    @Test
+    void candidateThatWasBeingRebuiltWhenThePrimaryWasLostCanBeForced() {
+        writeDocument();
+        List.of(replicaB, replicaA).forEach(this::stopAndAwaitRemoval);
+        replicaA.eraseDisk();
+        replicaA.startProcess();
+        cluster.runUntil(
+                "the new copy holds the document",
+                () -> getStatus(replicaA) != null && getStatus(replicaA).localCheckpoint() >= 0);
+        primary.eraseDisk();
+        primary.startProcess();
+
+        assertFailedCandidateCanBeForced(replicaA, "id-0");
+    }
+
+    @Test
     void copyThatFailedWithoutCorruptionIsNotDiscarded() {
         writeDocument();
         replicaA.failFileOperation(0);
@@ -236,6 +263,15 @@ class ForcedPromotionScenarioTest extends Scenario {
                 cluster.forcePromotion(shardId, node.getName());
             }
         }
+    }
+
+    private void assertFailedCandidateCanBeForced(SimulatedNode node, String expectedId) {
+        scheduler.runFor(20_000);
+        assertThat(getShard().findCandidate(node.getName())).isNotNull();
+        assertThat(getShard().findAssignedCopy(node.getName()).failed()).isTrue();
+
+        assertThat(cluster.forcePromotion(shardId, node.getName())).isPresent();
+        assertReadable(List.of(expectedId));
     }
 
     private Command createCommand(SimulatedNode node) {

@@ -5,7 +5,7 @@
 **Cause.** Two exemptions disagreed. The share of [load-3](load-3-share-of-held-bulks.md) let one request grow while the others kept their partial bodies. The budget counted those bodies as older, and refused it.
 [fifth-2](fifth-2-held-bulks-of-unknown-outages.md) and [fifth-4](fifth-4-claims-of-unfinished-uploads.md) came from the same mechanism, which also claimed three times a length that had not arrived.
 
-**Fix.** A claim is the memory that its request holds now, and the share orders requests within each tenant.
+**Fix** (later replaced by that of [eighth-1](eighth-1-deadlock-after-an-outage.md)). A claim is the memory that its request holds now, and the share orders requests within each tenant.
 
 - Bulks that can wait share half of the budget.
 - Beyond that, a tenant that is known to refuse writes waits. Every other tenant proceeds with its oldest bulk, and with others up to 1/32 of the budget.

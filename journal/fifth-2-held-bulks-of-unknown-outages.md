@@ -7,6 +7,6 @@
 **Fix.** The new share of [fifth-1](fifth-1-deadlock-of-large-bulks.md) never makes a writable tenant wait for another. Items that wait for the same pipeline share one failure, which is reserved once.
 An index also counts as unwritable while its pipeline is missing, or while each shard has an in-sync copy on a silent node, so that its bulks stay unread.
 
-**Cost.** Of the eight mixed bulks, two now get item errors instead of a hold. A bulk still counts for its first index, so pure bulks of that index wait with the mixed ones while the share is full.
+**Cost.** Of the eight mixed bulks, two got item errors instead of a hold, until [eighth-1](eighth-1-deadlock-after-an-outage.md) replaced that design. A bulk still counts for its first index, so pure bulks of that index wait with the mixed ones while the share is full.
 
 **Tests.** `HeldBulkMemoryIT.bulkThatWaitsForAPipelineKeepsItsMemoryConstant` and `WaitingShareTest`.

@@ -35,6 +35,8 @@ final class ItemGroup {
     /** What an update counts besides its body, because the primary reads and merges a document on the shard's thread. */
     static final int UPDATE_WEIGHT_BYTES = 4096;
 
+    private static final byte[][] NO_SOURCES = new byte[0][];
+
     private final IndexMetadata index;
     private final int shardNumber;
     private final RetryCancellation cancellation;
@@ -146,6 +148,7 @@ final class ItemGroup {
             return false;
         }
         response = newResponse;
+        sourceArrays = NO_SOURCES;
         return true;
     }
 

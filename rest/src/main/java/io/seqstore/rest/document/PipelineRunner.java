@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  * reach its document first. An item that waits for an operator blocks only the writes that can be to its document. One thread uses it at a time.
  */
 final class PipelineRunner {
-    /** The error type of an item that fits only in a smaller request. */
+    /** The error type of an item that does not fit beside the outputs of the earlier ones. */
     static final String OVERSIZED_TYPE = "content_too_long_exception";
 
     private static final String DOCUMENT_MISSING_TYPE =
@@ -86,6 +86,9 @@ final class PipelineRunner {
 
     private long reservedWorkingBytes;
 
+    /** The part of {@link #reservedBytes} that {@link #releaseStoredOutputs} can release. */
+    private long outputBytes;
+
     private long processingNanos;
 
     private @Nullable StoreException earlierSliceRefusal;
@@ -116,9 +119,13 @@ final class PipelineRunner {
         this.isIndexPinned = isIndexPinned;
     }
 
-    /** Requires resolved targets. Completes with the targets that pipelines chose, which are not yet resolved. */
-    CompletableFuture<Set<WriteTarget>> processItems(WriteItems items, Duration timeout) {
-        Pass pass = new Pass(items, timeout);
+    /**
+     * Requires resolved targets. Completes with the targets that pipelines chose, which are not yet resolved.
+     *
+     * @param hasFurtherRounds whether the node itself resends the items that do not fit
+     */
+    CompletableFuture<Set<WriteTarget>> processItems(WriteItems items, Duration timeout, boolean hasFurtherRounds) {
+        Pass pass = new Pass(items, timeout, hasFurtherRounds);
         boolean hasAllPipelines = items.getTargets().stream()
                 .filter(WriteTarget::hasPipeline)
                 .flatMap(target -> Stream.of(target.getFirstPipeline(), target.getFinalPipeline()))
@@ -168,6 +175,7 @@ final class PipelineRunner {
         request.getBody().releaseMemory(reservedBytes);
         reservedBytes = 0;
         reservedWorkingBytes = 0;
+        outputBytes = 0;
         sharedDeferrals.clear();
         earlierSliceRefusal = IntStream.range(0, items.getItemCount())
                 .mapToObj(items::getItem)
@@ -175,6 +183,21 @@ final class PipelineRunner {
                 .map(WriteItems.Item::failure)
                 .findFirst()
                 .orElse(earlierSliceRefusal);
+    }
+
+    /** Releases the outputs of the stored items, so that a held bulk can process its other ones. Returns whether there were any. */
+    boolean releaseStoredOutputs(WriteItems items, BulkResults results) {
+        long releasedBytes = 0;
+        for (int itemIndex = 0; itemIndex < items.getItemCount(); itemIndex++) {
+            if (results.getOutcome(itemIndex) != WriteOutcome.FAILED) {
+                upsertResults.remove(items.getItem(itemIndex).source());
+                releasedBytes += items.dropOutput(itemIndex);
+            }
+        }
+        request.getBody().releaseMemory(releasedBytes);
+        reservedBytes -= releasedBytes;
+        outputBytes -= releasedBytes;
+        return releasedBytes > 0;
     }
 
     /** Fails {@code items} if a pipeline has refused an item of an earlier slice. */
@@ -250,6 +273,10 @@ final class PipelineRunner {
         private final WriteItems items;
         private final long startNanos = System.nanoTime();
         private final long deadlineNanos;
+
+        /** Ends a pass that has chosen indices early, because no output could be stored without memory for their final pipelines. */
+        private final long maxOutputBytes;
+
         private final Instant ingestTime = Instant.ofEpochMilli(FaultPoints.getWallClockMillis());
         private final Map<String, Pipeline> pipelines = new HashMap<>();
         private final Set<WriteTarget> chosenTargets = new HashSet<>();
@@ -264,8 +291,9 @@ final class PipelineRunner {
         /** For the items after a deferred one, whose own final index and id are unknown. */
         private @Nullable StoreException changedKeyDeferral = earlierSliceDeferral;
 
-        Pass(WriteItems items, Duration timeout) {
+        Pass(WriteItems items, Duration timeout, boolean hasFurtherRounds) {
             this.items = items;
+            maxOutputBytes = hasFurtherRounds ? request.getBody().getMemoryLimitBytes() / 8 : Long.MAX_VALUE;
             deadlineNanos = startNanos + timeout.toNanos();
         }
 
@@ -310,6 +338,10 @@ final class PipelineRunner {
             if (hasStartedDocument && System.nanoTime() - deadlineNanos > 0) {
                 throw StoreException.ofOverload(
                         "not applied: the pipelines of this request have used half of its timeout");
+            }
+            if (!chosenTargets.isEmpty() && outputBytes > maxOutputBytes) {
+                throw new StoreException(
+                        429, OVERSIZED_TYPE, "not applied: the outputs of earlier items must be stored first");
             }
             hasStartedDocument = true;
             try {
@@ -402,6 +434,7 @@ final class PipelineRunner {
             // The output of a first pipeline is replaced by that of the final one.
             int replacedBytes = header.target().getName().isChosenByPipeline() ? item.sourceLength() : 0;
             reserveMemory(Math.max(0, output.length - replacedBytes));
+            outputBytes += output.length - replacedBytes;
             items.replaceItem(
                     itemIndex, isRedirected ? redirectHeader(changed, indexName) : changed, output, !isRedirected);
             if (rejection != null) {

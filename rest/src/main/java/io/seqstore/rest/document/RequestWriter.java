@@ -45,10 +45,6 @@ final class RequestWriter {
     private static final long MIN_RESEND_DELAY_MILLIS = 50;
     private static final long MAX_RESEND_DELAY_MILLIS = 1000;
 
-    /** Only another request can cure these. */
-    private static final Set<String> FINAL_REFUSAL_TYPES =
-            Set.of(WriteItems.OVERTAKEN_TYPE, PipelineRunner.OVERSIZED_TYPE);
-
     private final Services services;
     private final RestRequest request;
     private final boolean isBulk;
@@ -252,10 +248,15 @@ final class RequestWriter {
             return CompletableFuture.completedFuture(results);
         }
         int[] itemIndices = Arrays.stream(results.findUnappliedItems())
-                .filter(index ->
-                        !FINAL_REFUSAL_TYPES.contains(results.getFailure(index).getType()))
+                .filter(index -> !results.getFailure(index).getType().equals(WriteItems.OVERTAKEN_TYPE))
                 .toArray();
-        if (itemIndices.length == 0 || !request.getBody().tryHoldMemory()) {
+        if (itemIndices.length == 0) {
+            return CompletableFuture.completedFuture(results);
+        }
+        boolean hasReleasedMemory = pipelineRunner != null && pipelineRunner.releaseStoredOutputs(items, results);
+        boolean lacksOnlyMemory = Arrays.stream(itemIndices)
+                .allMatch(index -> results.getFailure(index).getType().equals(PipelineRunner.OVERSIZED_TYPE));
+        if (lacksOnlyMemory ? !hasReleasedMemory : !request.getBody().tryHoldMemory()) {
             return CompletableFuture.completedFuture(results);
         }
         failedShards.clearUnappliedFailures();
@@ -380,7 +381,7 @@ final class RequestWriter {
         Duration pipelineTimeout =
                 (roundTimeout.compareTo(remainingTimeout) > 0 ? roundTimeout : remainingTimeout).dividedBy(2);
         return pipelineRunner
-                .processItems(items, pipelineTimeout)
+                .processItems(items, pipelineTimeout, roundTimeout.equals(DEFAULT_TIMEOUT))
                 .thenCompose(chosenTargets -> chosenTargets.isEmpty()
                         ? executeBulk(items, getRemainingTimeout(startNanos))
                         : resolveAndWrite(
@@ -431,9 +432,9 @@ final class RequestWriter {
      */
     private boolean shouldEndHeldRequest(boolean mayHaveExecuted, long startNanos) {
         Duration elapsed = Duration.ofNanos(request.getTrace().getElapsedNanos() - startNanos);
-        return !mayHaveExecuted
-                || (elapsed.compareTo(request.getDurationParameter("timeout", DEFAULT_TIMEOUT)) >= 0
-                        && !request.getBody().tryHoldMemory());
+        boolean isStalled = elapsed.compareTo(DEFAULT_TIMEOUT) >= 0
+                || elapsed.compareTo(request.getDurationParameter("timeout", DEFAULT_TIMEOUT)) >= 0;
+        return !mayHaveExecuted || (isStalled && !request.getBody().tryHoldMemory());
     }
 
     private void recordWrite(WriteItems items, BulkResults results, long durationNanos) {

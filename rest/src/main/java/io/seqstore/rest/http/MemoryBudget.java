@@ -3,6 +3,7 @@ package io.seqstore.rest.http;
 import static java.util.Objects.requireNonNullElse;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.rest.http.WaitingShare.Grant;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the heap that one class of HTTP requests holds. Requests reserve in steps, so together they can fill the budget before
  * any has all that it needs. One at a time may therefore exceed the limit, if it fits beside the requests that are older. A reserve
- * above the limit serves the tenants that hold little, so that a flood of others does not refuse them. Thread-safe.
+ * above the limit serves the tenants that hold little, so that a flood of others does not refuse them. Requests that
+ * wait for outages count against the others only up to their {@link WaitingShare}. Thread-safe.
  */
 public final class MemoryBudget {
     /** One owner's part of the reserve. It can name any number of indices, so the reserve has two such parts. */
@@ -55,7 +57,7 @@ public final class MemoryBudget {
     public MemoryBudget(String settingName, long limitBytes) {
         this.settingName = settingName;
         this.limitBytes = limitBytes;
-        waitingShare = new WaitingShare(limitBytes, limitBytes / SMALL_TENANT_DIVISOR);
+        waitingShare = new WaitingShare(limitBytes);
     }
 
     public synchronized long getReservedBytes() {
@@ -86,7 +88,7 @@ public final class MemoryBudget {
         /** Null unless the request may wait for the end of an outage. */
         private WaitingShare.@Nullable Claim claim;
 
-        /** Whether the request is in a step that it repeats after a shortage, so that the growth of {@link #claim} can be refused. */
+        /** Whether the request is in a step that it repeats after a shortage, which precedes its write. */
         private boolean isInRepeatableStep;
 
         /** Whether the budget has refused a step that is not repeatable, such as a pipeline, since the last {@link #tryMarkAsWaiting}. */
@@ -129,24 +131,33 @@ public final class MemoryBudget {
 
         private void acquireBytes(long byteCount, long requiredBytes) {
             synchronized (MemoryBudget.this) {
-                if (claim != null && isInRepeatableStep && !claim.requestGrowth(byteCount)) {
+                Grant grant = claim == null
+                        ? Grant.FROM_SHARE
+                        : claim.requestGrowth(byteCount, !isInRepeatableStep, mayUseReserve(byteCount));
+                if (grant == Grant.REFUSED) {
                     endExemption();
-                    throw createShortage();
+                    throw recordShortage();
                 }
-                if (reservedBytes + byteCount > limitBytes && mayUseReserve(byteCount)) {
+                long countedBytes = reservedBytes - (claim == null ? waitingShare.getExcessBytes() : 0);
+                boolean isAboveLimit = countedBytes + byteCount > limitBytes;
+                if (grant == Grant.FROM_RESERVE || (isAboveLimit && mayUseReserve(byteCount))) {
                     addReserveShare(byteCount);
-                } else if (reservedBytes + byteCount > limitBytes) {
-                    if (!mayExceedLimit(requiredBytes)) {
+                } else if (isAboveLimit) {
+                    if ((heldBytes == 0 && grant != Grant.FROM_TURN) || !mayExceedLimit(requiredBytes)) {
                         if (claim == null) {
                             revokePriority();
                         }
-                        hasLackedMemory = !isInRepeatableStep;
-                        throw createShortage();
+                        throw recordShortage();
                     }
                     exceedingReservation = this;
                 }
                 chargeBytes(byteCount);
             }
+        }
+
+        private ShortageException recordShortage() {
+            hasLackedMemory = !isInRepeatableStep;
+            return createShortage();
         }
 
         private boolean mayUseReserve(long byteCount) {
@@ -163,19 +174,20 @@ public final class MemoryBudget {
         }
 
         private boolean mayExceedLimit(long requiredBytes) {
-            if (heldBytes == 0 || (exceedingReservation != null && !equals(exceedingReservation))) {
+            if (exceedingReservation != null && !equals(exceedingReservation)) {
                 return false;
             }
-            // Only a request that the share lets finish may take the exemption, since it keeps its memory when refused.
-            if (claim != null && isInRepeatableStep && !claim.isOldestOfTenant()) {
-                return false;
+            long olderBytes = 0;
+            long olderClaimedBytes = 0;
+            for (Reservation other : reservations) {
+                if (equals(other)) {
+                    break;
+                }
+                olderBytes += other.claim == null ? other.heldBytes : 0;
+                olderClaimedBytes += other.claim == null ? 0 : other.heldBytes;
             }
             // Waiting requests never release memory for one another, so they yield only to those that do not wait.
-            long olderBytes = reservations.stream()
-                    .takeWhile(other -> !equals(other))
-                    .filter(other -> claim == null || other.claim == null)
-                    .mapToLong(other -> other.heldBytes)
-                    .sum();
+            olderBytes += claim == null ? Math.min(olderClaimedBytes, waitingShare.getShareBytes()) : 0;
             // The second condition bounds the total if refused requests are slow to release their memory.
             return olderBytes + requiredBytes <= limitBytes && (reservedBytes - heldBytes) / 2 < limitBytes;
         }
@@ -201,10 +213,10 @@ public final class MemoryBudget {
             synchronized (MemoryBudget.this) {
                 heldBytes += byteCount;
                 reservedBytes += byteCount;
-                if (claim != null) {
-                    claim.setHeldBytes(heldBytes);
-                }
                 addReserveShare(Math.min(0, heldBytes - reserveShareBytes));
+                if (claim != null) {
+                    claim.setHeldBytes(heldBytes, reserveShareBytes);
+                }
                 addTenantBytes(heldBytesByTenant, tenant, byteCount);
                 if (heldBytes > 0) {
                     reservations.add(this);
@@ -218,10 +230,10 @@ public final class MemoryBudget {
             }
         }
 
-        /** Returns whether the request may keep its memory, now that its shards do not take it. */
+        /** Returns whether the request may keep its memory, now that its shards do not take it. One with a claim always may. */
         boolean tryMarkAsWaiting() {
             synchronized (MemoryBudget.this) {
-                // A shortage is no outage: the request proceeds once it gets the exemption.
+                // A shortage is no outage: the request proceeds once it gets its turn.
                 if (claim != null && hasLackedMemory) {
                     hasLackedMemory = false;
                     return true;
@@ -229,9 +241,10 @@ public final class MemoryBudget {
                 if (claim == null && waitingShare.canHoldUnclaimedBytes(heldBytes)) {
                     markAsAbleToWait(() -> false);
                 }
-                if (claim == null || !claim.tryMarkAsStalled()) {
+                if (claim == null) {
                     return false;
                 }
+                claim.markAsStalled();
                 endExemption();
                 return true;
             }
@@ -242,7 +255,7 @@ public final class MemoryBudget {
             synchronized (MemoryBudget.this) {
                 if (claim == null) {
                     claim = waitingShare.createClaim(requireNonNullElse(tenant, ""), isWritable);
-                    claim.setHeldBytes(heldBytes);
+                    claim.setHeldBytes(heldBytes, reserveShareBytes);
                 }
             }
         }

@@ -173,7 +173,7 @@ public final class RequestBody {
         }
     }
 
-    /** Subjects the steps of {@link #callAtomically} to the {@link WaitingShare}. Requires that the tenant is known. */
+    /** Subjects all further reservations to the {@link WaitingShare}. Requires that the tenant is known. */
     synchronized void markAsAbleToWait(BooleanSupplier isWritable) {
         if (!isReleased) {
             reservation.markAsAbleToWait(isWritable);

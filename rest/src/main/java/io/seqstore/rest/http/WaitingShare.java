@@ -1,34 +1,45 @@
 package io.seqstore.rest.http;
 
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the part of a {@link MemoryBudget} that requests hold which may wait for the end of an outage. They share half of the limit.
- * Beyond it, only tenants that are not known to refuse writes proceed, each with its oldest request first. Such a request waits for no
- * other tenant here, so it has no guarantee of a hold. The budget's lock guards all state. See journal/fifth-1-deadlock-of-large-bulks.md.
+ * Bounds the part of a {@link MemoryBudget} that requests hold which may wait for the end of an outage. Such a request can stop at any
+ * size, and is never refused, so only its growth is controlled. All of them share three quarters of the limit, one tenant gets half,
+ * and those that are known to refuse writes get only the first half. Beyond that, one request at a time has the turn to grow.
+ *
+ * <p>The turn passes on when its holder stops. A request gets it only while the others hold at most {@link #maxOtherBytes}. That stays
+ * true for the last holder, so some request can always finish. The budget's lock guards all state. See journal/eighth-1-deadlock-after-an-outage.md.
  */
 final class WaitingShare {
+    private final long halfBytes;
     private final long shareBytes;
-    private final long extendedShareBytes;
-    private final long smallTenantBytes;
+
+    /** Exceeds what the largest request holds, so that it alone stops no other. */
+    private final long maxOtherBytes;
+
     private final Map<String, Totals> totalsByTenant = new HashMap<>();
     private final Totals totals = new Totals();
+    private final SortedSet<Claim> queue = new TreeSet<>(Comparator.comparingLong(claim -> claim.queueSequence));
+    private long nextSequence;
+    private @Nullable Claim turnHolder;
 
-    /**
-     * At the end of an outage, shards can still refuse the requests that have waited for it. Those must keep their guarantee of a hold,
-     * so only this one may grow beyond the share.
-     */
-    private @Nullable Claim recoveringClaim;
+    enum Grant {
+        REFUSED,
+        FROM_SHARE,
+        FROM_RESERVE,
+        FROM_TURN
+    }
 
     private enum State {
         ACTIVE,
 
-        /** It cannot grow before other requests end, which are not stalled as a rule. */
+        /** It waits for the turn. */
         QUEUED,
 
         /** It cannot grow while its tenant refuses writes. */
@@ -39,24 +50,21 @@ final class WaitingShare {
     }
 
     private static final class Totals {
-        /** Those that hold memory, oldest first. Only the totals of a tenant have any. */
-        final SequencedSet<Claim> claims = new LinkedHashSet<>();
-
         final long[] bytesByState = new long[State.values().length];
         long heldBytes;
 
-        /** The part of {@link #heldBytes} whose claims last grew beyond the share. */
-        long excessBytes;
+        /** The part of {@link #heldBytes} that is not from the budget's reserve, which has its own bound. */
+        long regularBytes;
 
         long getBytes(State state) {
             return bytesByState[state.ordinal()];
         }
     }
 
-    WaitingShare(long limitBytes, long smallTenantBytes) {
-        shareBytes = limitBytes / 2;
-        extendedShareBytes = shareBytes + limitBytes / 4;
-        this.smallTenantBytes = smallTenantBytes;
+    WaitingShare(long limitBytes) {
+        halfBytes = limitBytes / 2;
+        shareBytes = halfBytes + limitBytes / 4;
+        maxOtherBytes = limitBytes + halfBytes;
     }
 
     /** @param isWritable whether the metadata lets the tenant's index accept writes; it must not block */
@@ -64,133 +72,137 @@ final class WaitingShare {
         return new Claim(tenant, isWritable);
     }
 
-    /** For a request that was read without a claim. Its client resends it, so it gets nothing beyond the share. */
+    /** For a request that was read without a claim. Its client resends it, so it gets nothing beyond the first half. */
     boolean canHoldUnclaimedBytes(long byteCount) {
-        return canHoldBytes(byteCount, shareBytes);
+        long stalledBytes = totals.getBytes(State.STALLED);
+        return stalledBytes == 0 || stalledBytes + totals.getBytes(State.BLOCKED) + byteCount <= halfBytes;
     }
 
-    private boolean canHoldBytes(long byteCount, long boundBytes) {
-        long stalledBytes = totals.getBytes(State.STALLED);
-        return stalledBytes == 0 || stalledBytes + totals.getBytes(State.BLOCKED) + byteCount <= boundBytes;
+    /** Returns the memory beyond the share. It must not count against other requests, since it can stay for a whole outage. */
+    long getExcessBytes() {
+        return Math.max(0, totals.heldBytes - shareBytes);
+    }
+
+    long getShareBytes() {
+        return shareBytes;
     }
 
     /** The memory that one request holds now. */
     final class Claim {
         private final String tenant;
         private final BooleanSupplier isWritable;
+        private final long creationSequence = nextSequence++;
+
+        /** When it first queued. A repeated step leaves the queue for a moment, and must keep its position. */
+        private long queueSequence = -1;
+
         private long heldBytes;
+        private long regularBytes;
         private State state = State.ACTIVE;
-        private boolean isExcess;
-        private boolean hasWaitedForOutage;
 
         private Claim(String tenant, BooleanSupplier isWritable) {
             this.tenant = tenant;
             this.isWritable = isWritable;
         }
 
-        /** Returns whether the request may reserve {@code addedBytes}, which it then reports to {@link #setHeldBytes}. */
-        boolean requestGrowth(long addedBytes) {
-            boolean isGranted = decideGrowth(addedBytes);
-            if (!isGranted) {
-                endRecovery();
-            }
-            return isGranted;
-        }
-
-        private boolean decideGrowth(long addedBytes) {
-            Totals tenantTotals = totalsByTenant.get(tenant);
+        /**
+         * Decides whether the request may reserve {@code addedBytes}, which it then reports to {@link #setHeldBytes}.
+         *
+         * @param isParsed whether the request has passed the steps that an unwritable tenant defers
+         */
+        Grant requestGrowth(long addedBytes, boolean isParsed, boolean mayUseReserve) {
+            Totals tenantTotals = totalsByTenant.getOrDefault(tenant, new Totals());
             // New requests would otherwise fill the share with bodies that have no memory to be parsed.
             if (heldBytes == 0
-                    && tenantTotals != null
+                    && !hasTurn()
                     && tenantTotals.getBytes(State.QUEUED) + tenantTotals.getBytes(State.BLOCKED) > 0) {
-                hasWaitedForOutage |= tenantTotals.getBytes(State.BLOCKED) > 0;
-                return false;
+                setState(State.BLOCKED);
+                return Grant.REFUSED;
             }
-            if (totals.heldBytes == heldBytes || totals.heldBytes + addedBytes <= shareBytes) {
-                updateState(heldBytes, State.ACTIVE, false);
-                return true;
+            if (!isParsed
+                    && totals.heldBytes > heldBytes
+                    && totals.heldBytes + addedBytes > halfBytes
+                    && (tenantTotals.getBytes(State.STALLED) > 0 || !isWritable.getAsBoolean())) {
+                setState(State.BLOCKED);
+                return Grant.REFUSED;
             }
-            if ((tenantTotals != null && tenantTotals.getBytes(State.STALLED) > 0) || !isWritable.getAsBoolean()) {
-                hasWaitedForOutage = true;
-                updateState(heldBytes, State.BLOCKED, isExcess);
-                return false;
+            Grant grant;
+            if (hasTurn()) {
+                grant = Grant.FROM_TURN;
+            } else if (totals.heldBytes + addedBytes <= shareBytes
+                    && tenantTotals.heldBytes + addedBytes <= halfBytes) {
+                grant = Grant.FROM_SHARE;
+            } else if (mayUseReserve) {
+                grant = Grant.FROM_RESERVE;
+            } else if (turnHolder == null && isEligibleForTurn() && !hasPredecessor()) {
+                turnHolder = this;
+                grant = Grant.FROM_TURN;
+            } else {
+                grant = Grant.REFUSED;
             }
-            if (hasWaitedForOutage) {
-                if (recoveringClaim == null && (tenantTotals == null || isOldestOfTenant())) {
-                    recoveringClaim = this;
-                }
-                boolean isRecovering = equals(recoveringClaim);
-                updateState(heldBytes, isRecovering ? State.ACTIVE : State.QUEUED, isExcess && !isRecovering);
-                return isRecovering;
-            }
-            boolean isGranted = tenantTotals == null || isOldestOfTenant() || isSmallExcess(tenantTotals, addedBytes);
-            updateState(heldBytes, isGranted ? State.ACTIVE : State.QUEUED, isGranted || isExcess);
-            return isGranted;
+            setState(grant == Grant.REFUSED ? State.QUEUED : State.ACTIVE);
+            return grant;
         }
 
-        /** Small requests run concurrently, and pass a slow upload of their tenant. */
-        private boolean isSmallExcess(Totals tenantTotals, long addedBytes) {
-            Claim oldest = tenantTotals.claims.getFirst();
-            long otherBytes = tenantTotals.excessBytes - oldest.getExcessBytes() - getExcessBytes();
-            return otherBytes + heldBytes + addedBytes <= smallTenantBytes
-                    && totals.heldBytes + addedBytes <= extendedShareBytes;
+        private boolean hasTurn() {
+            return equals(turnHolder);
         }
 
-        private long getExcessBytes() {
-            return isExcess ? heldBytes : 0;
+        private boolean isEligibleForTurn() {
+            return totals.regularBytes - regularBytes <= maxOtherBytes;
         }
 
-        boolean isOldestOfTenant() {
-            Totals tenantTotals = totalsByTenant.get(tenant);
-            return tenantTotals != null && equals(tenantTotals.claims.getFirst());
+        /** Requests poll, so a strict order would leave the turn unused. Only one that queued before this one arrived goes first. */
+        private boolean hasPredecessor() {
+            return queue.stream()
+                    .takeWhile(other -> other.queueSequence < creationSequence)
+                    .anyMatch(Claim::isEligibleForTurn);
         }
 
-        void setHeldBytes(long byteCount) {
-            updateState(byteCount, state, isExcess);
+        void setHeldBytes(long byteCount, long reserveBytes) {
+            addToTotals(-1);
+            heldBytes = byteCount;
+            regularBytes = byteCount - reserveBytes;
+            addToTotals(1);
         }
 
         void releaseAll() {
-            setHeldBytes(0);
-            endRecovery();
+            markAsStalled();
+            setHeldBytes(0, 0);
         }
 
-        private void endRecovery() {
-            if (equals(recoveringClaim)) {
-                recoveringClaim = null;
+        void markAsStalled() {
+            setState(State.STALLED);
+        }
+
+        private void setState(State newState) {
+            if (newState == state) {
+                return;
             }
-        }
-
-        /** Returns whether the request may keep its memory during an outage. It fails only for one that grew beyond the share. */
-        boolean tryMarkAsStalled() {
-            if (state != State.STALLED && isExcess && !canHoldBytes(heldBytes, extendedShareBytes)) {
-                return false;
+            if (state == State.QUEUED) {
+                queue.remove(this);
             }
-            updateState(heldBytes, State.STALLED, isExcess);
-            return true;
-        }
-
-        private void updateState(long newBytes, State newState, boolean isNowExcess) {
-            Totals tenantTotals = totalsByTenant.computeIfAbsent(tenant, _ -> new Totals());
-            addToTotals(tenantTotals, -heldBytes);
-            heldBytes = newBytes;
+            addToTotals(-1);
             state = newState;
-            isExcess = isNowExcess;
-            addToTotals(tenantTotals, heldBytes);
-            if (heldBytes > 0) {
-                tenantTotals.claims.add(this);
-            } else {
-                tenantTotals.claims.remove(this);
+            addToTotals(1);
+            if (state == State.QUEUED) {
+                queueSequence = queueSequence < 0 ? nextSequence++ : queueSequence;
+                queue.add(this);
             }
-            if (tenantTotals.claims.isEmpty()) {
-                totalsByTenant.remove(tenant);
+            if (state != State.ACTIVE && hasTurn()) {
+                turnHolder = null;
             }
         }
 
-        private void addToTotals(Totals tenantTotals, long byteCount) {
+        private void addToTotals(int sign) {
+            Totals tenantTotals = totalsByTenant.computeIfAbsent(tenant, _ -> new Totals());
             for (Totals sums : new Totals[] {totals, tenantTotals}) {
-                sums.heldBytes += byteCount;
-                sums.bytesByState[state.ordinal()] += byteCount;
-                sums.excessBytes += isExcess ? byteCount : 0;
+                sums.heldBytes += sign * heldBytes;
+                sums.regularBytes += sign * regularBytes;
+                sums.bytesByState[state.ordinal()] += sign * heldBytes;
+            }
+            if (tenantTotals.heldBytes == 0) {
+                totalsByTenant.remove(tenant);
             }
         }
     }

@@ -1,26 +1,36 @@
 package io.seqstore.rest.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Tests the share through its budget, since the progress of a request depends on both. */
 class WaitingShareTest {
     private static final int LIMIT_BYTES = 10_000;
-    private static final int SEED_COUNT = 200;
+    private static final int SEED_COUNT = 2000;
 
     private MemoryBudget budget = new MemoryBudget("http.max_in_flight_bytes", LIMIT_BYTES);
-    private boolean hasOutage = true;
+    private Predicate<String> unwritableTenants = tenant -> tenant.startsWith("red");
 
     @Test
     void unwritableTenantsLeaveTheSecondHalfToWritableOnes() {
         startRequest("red", 5000).stall();
 
         assertThat(new Request("red-other").tryGrowBy(1)).isFalse();
-        List.of("a", "b", "c", "d", "e").forEach(tenant -> startRequest(tenant, 1000));
+        List.of("a", "b", "c").forEach(tenant -> startRequest(tenant, 1000));
+        startRequest("small", 300);
+        assertThat(new Request("standard", /* isAbleToWait= */ false).tryGrowBy(2500))
+                .isTrue();
     }
 
     @Test
@@ -61,38 +71,71 @@ class WaitingShareTest {
     }
 
     @Test
-    void holdsRequestsBeyondTheShareUpToThreeQuarters() {
-        startRequest("red", 5000).stall();
-        startRequest("mixed-1", 2500).stall();
+    void aFloodOfOneTenantLeavesMemoryToOthers() {
+        List<Request> flood =
+                Stream.generate(() -> new Request("flood")).limit(20).toList();
+        flood.forEach(request -> request.tryGrowBy(1000));
 
-        assertThat(startRequest("mixed-2", 1).reservation.tryMarkAsWaiting()).isFalse();
+        startRequest("green", 1500);
     }
 
     @Test
-    void requestsThatWaitedForAnOutageKeepTheirHoldAtItsEnd() {
+    void holdsEveryRequestThatWasRead() {
         startRequest("red", 5000).stall();
+        startRequest("mixed-1", 2500).stall();
+        startRequest("mixed-2", 1).stall();
+        startRequest("mixed-3", 4000).stall();
+
+        startRequest("green", 4000);
+    }
+
+    @Test
+    void aRecoveredTenantDoesNotWaitForAnotherOutage() {
+        startRequest("mixed", 5000).stall();
         Request first = new Request("red-1");
         Request second = new Request("red-2");
         assertThat(List.of(first, second)).noneMatch(request -> request.tryGrowBy(3000));
 
-        hasOutage = false;
+        unwritableTenants = _ -> false;
         assertThat(first.tryGrowBy(3000)).isTrue();
         first.stall();
-        assertThat(second.tryGrowBy(3000)).isFalse();
-        startRequest("green", 1000).reservation.releaseAll();
-        first.reservation.releaseAll();
         assertThat(second.tryGrowBy(3000)).isTrue();
         second.stall();
     }
 
     @Test
+    void interruptedUploadsLeaveMemoryToStandardClients() {
+        List<Request> uploads =
+                IntStream.range(0, 12).mapToObj(n -> new Request("upload-" + n)).toList();
+        uploads.forEach(request -> request.tryGrowBy(1000));
+        unwritableTenants = tenant -> tenant.startsWith("upload");
+        assertThat(uploads).noneMatch(request -> request.tryGrowBy(1000));
+
+        assertThat(new Request("standard", /* isAbleToWait= */ false).tryGrowBy(2500))
+                .isTrue();
+        startRequest("green", 2500);
+    }
+
+    @Test
+    void laterRequestsDoNotOvertakeOneThatWaitsForItsTurn() {
+        startRequest("mixed", 7500).stall();
+        Request running = startRequest("a", 1000);
+        Request waiting = new Request("b");
+        assertThat(waiting.tryGrowBy(1000)).isFalse();
+        running.reservation.releaseAll();
+
+        assertThat(new Request("c").tryGrowBy(1000)).isFalse();
+        assertThat(waiting.tryGrowBy(1000)).isTrue();
+    }
+
+    @Test
     void requestsWhosePipelinesLackMemoryAreHeldAndFinishInTurn() {
-        List<Request> requests = List.of(startRequest("a", 1000), startRequest("b", 4500), startRequest("c", 4500));
+        List<Request> requests = List.of(startRequest("a", 1000), startRequest("b", 3000), startRequest("c", 3000));
         requests.forEach(request -> request.reservation.setInRepeatableStep(false));
-        assertThat(requests.getFirst().tryGrowBy(3000)).isTrue();
+        assertThat(requests.getFirst().tryGrowBy(6000)).isTrue();
 
         for (Request request : requests.subList(1, 3)) {
-            assertThat(request.tryGrowBy(3000)).isFalse();
+            assertThat(request.tryGrowBy(6000)).isFalse();
             request.stall();
         }
 
@@ -103,62 +146,134 @@ class WaitingShareTest {
     }
 
     @Test
-    void growingRequestsAllFinish() {
-        for (int seed = 0; seed < SEED_COUNT; seed++) {
-            simulateRequests(seed, List.of("green"));
-        }
+    void admitsAHealthyRequestBesideMixedOnesThatStartWithItsIndex() {
+        startRequest("green", 5000).stall();
+        Request healthy = new Request("green");
+
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(healthy.tryGrowBy(100)).isTrue(),
+                "known bug fifth-2 no longer shows");
     }
 
     @Test
-    void requestsOfWritableTenantsAllFinishBesideAnOutage() {
+    void admitsAHealthyRequestAfterAnyNumberOfUnforeseenRefusals() {
+        List.of("mixed-1", "mixed-2", "mixed-3", "mixed-4")
+                .forEach(tenant -> startRequest(tenant, 4000).stall());
+        Request healthy = new Request("green");
+
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(healthy.tryGrowBy(1000)).isTrue(),
+                "known bug fifth-2 no longer shows");
+    }
+
+    @Test
+    void requestsFinishThroughRandomOutages() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            simulateRequests(seed, List.of("green", "red"));
-            simulateRequests(seed, List.of("green", "red", "mixed"));
+            new Simulation(seed).run();
         }
     }
 
-    /** Requests double their memory in random order. Those of "red" and "mixed" tenants stall until the others have finished. */
-    private void simulateRequests(int seed, List<String> tenantPrefixes) {
-        Random random = new Random(seed);
-        budget = new MemoryBudget("http.max_in_flight_bytes", LIMIT_BYTES);
-        hasOutage = true;
-        int tenantCount = 1 + random.nextInt(12);
-        int maxRequiredBytes = LIMIT_BYTES >> random.nextInt(5);
-        List<Request> requests = new ArrayList<>();
-        for (int number = 0; number < 40; number++) {
-            Request request = new Request(
-                    tenantPrefixes.get(random.nextInt(tenantPrefixes.size())) + random.nextInt(tenantCount));
-            request.requiredBytes = 1L + random.nextInt(maxRequiredBytes);
-            requests.add(request);
+    /**
+     * Requests double their memory in random order, while outages of tenants begin and end. Only some outages show in the metadata.
+     * After each phase no request can proceed, which is when the properties are checked.
+     */
+    private final class Simulation {
+        private final int seed;
+        private final Random random;
+        private final List<Request> requests = new ArrayList<>();
+        private final Set<String> failedTenants = new HashSet<>();
+        private final int tenantCount;
+        private final int maxRequiredBytes;
+
+        Simulation(int seed) {
+            this.seed = seed;
+            random = new Random(seed);
+            budget = new MemoryBudget("http.max_in_flight_bytes", LIMIT_BYTES);
+            unwritableTenants = tenant -> tenant.startsWith("red") && failedTenants.contains(tenant);
+            tenantCount = 1 << random.nextInt(7);
+            maxRequiredBytes = LIMIT_BYTES >> random.nextInt(6);
         }
-        for (int step = 0; !requests.isEmpty(); step++) {
-            if (step == 100_000 || budget.getReservedBytes() > 3L * LIMIT_BYTES) {
-                throw new AssertionError(
-                        "seed=" + seed + " step=" + step + " reservedBytes=" + budget.getReservedBytes());
-            }
-            hasOutage &= requests.stream().anyMatch(request -> request.tenant.startsWith("green"));
-            Request request = requests.get(random.nextInt(requests.size()));
-            long missingBytes = request.requiredBytes - request.heldBytes;
-            if (missingBytes > 0) {
-                request.tryGrowBy(Math.min(missingBytes, Math.max(10, request.heldBytes)));
-            } else if (hasOutage && !request.tenant.startsWith("green") && request.reservation.tryMarkAsWaiting()) {
-                request.isStalled = true;
-                long stalledBytes = requests.stream()
-                        .filter(other -> other.isStalled)
-                        .mapToLong(other -> other.heldBytes)
-                        .sum();
-                if (!tenantPrefixes.contains("mixed")) {
-                    assertThat(stalledBytes).isLessThanOrEqualTo(Math.max(LIMIT_BYTES / 2, maxRequiredBytes));
+
+        void run() {
+            for (int phase = 0; phase < 4; phase++) {
+                for (int number = random.nextInt(60); number > 0; number--) {
+                    requests.add(createRequest());
                 }
-            } else {
-                assertThat(hasOutage && request.tenant.startsWith("red"))
-                        .as("a request for an unwritable index has lost its hold, seed=%d", seed)
-                        .isFalse();
-                request.reservation.releaseAll();
-                requests.remove(request);
+                // The outages begin and end among the uploads.
+                for (int step = random.nextInt(8 * requests.size() + 1); step > 0 && !requests.isEmpty(); step--) {
+                    advanceRequest(requests.get(random.nextInt(requests.size())));
+                }
+                failedTenants.removeIf(_ -> random.nextBoolean());
+                for (int count = random.nextInt(2 * tenantCount); count > 0; count--) {
+                    failedTenants.add(selectTenant());
+                }
+                advanceUntilIdle();
+                checkIdleState();
+            }
+            failedTenants.clear();
+            advanceUntilIdle();
+            assertThat(requests).as("unfinished requests of seed=%d", seed).isEmpty();
+            assertThat(budget.getReservedBytes()).isZero();
+        }
+
+        private String selectTenant() {
+            return (seed % 2 == 0 || random.nextBoolean() ? "red" : "mixed") + random.nextInt(tenantCount);
+        }
+
+        private Request createRequest() {
+            Request request = new Request(selectTenant(), /* isAbleToWait= */ random.nextInt(5) > 0);
+            request.requiredBytes = 1L + random.nextInt(maxRequiredBytes);
+            request.parsedBytes = random.nextBoolean() ? request.requiredBytes : 1 + request.requiredBytes / 2;
+            return request;
+        }
+
+        private void advanceUntilIdle() {
+            // A round without progress can still change states, and with them the next round.
+            for (int idleRoundCount = 0; idleRoundCount < 3; ) {
+                List<Request> round = new ArrayList<>(requests);
+                Collections.shuffle(round, random);
+                long advancedCount = round.stream().filter(this::advanceRequest).count();
+                idleRoundCount = advancedCount > 0 ? 0 : idleRoundCount + 1;
             }
         }
-        assertThat(budget.getReservedBytes()).isZero();
+
+        /** Returns whether the request has grown or ended. */
+        private boolean advanceRequest(Request request) {
+            assertThat(budget.getReservedBytes()).as("seed=%d", seed).isLessThanOrEqualTo(3L * LIMIT_BYTES);
+            boolean isParsed = request.heldBytes >= request.parsedBytes;
+            long missingBytes = (isParsed ? request.requiredBytes : request.parsedBytes) - request.heldBytes;
+            request.reservation.setInRepeatableStep(!isParsed);
+            // An outage can precede the pipeline of a parsed request.
+            boolean isRefused = isParsed && failedTenants.contains(request.tenant);
+            if (missingBytes > 0
+                    && !isRefused
+                    && request.tryGrowBy(Math.min(missingBytes, Math.max(10, request.heldBytes)))) {
+                return true;
+            }
+            if (request.isAbleToWait && (missingBytes > 0 || isRefused)) {
+                assertThat(!isParsed || request.reservation.tryMarkAsWaiting())
+                        .as("a request has lost its hold, seed=%d", seed)
+                        .isTrue();
+                return false;
+            }
+            request.reservation.releaseAll();
+            return requests.remove(request);
+        }
+
+        private void checkIdleState() {
+            if (budget.getReservedBytes() <= 3L * LIMIT_BYTES / 2) {
+                assertThat(requests)
+                        .as("only tenants with an outage wait, seed=%d", seed)
+                        .allMatch(request -> failedTenants.contains(request.tenant));
+            }
+            Request standard = new Request("standard", /* isAbleToWait= */ false);
+            assertThat(standard.tryGrowBy(LIMIT_BYTES / 4))
+                    .as("standard clients keep a quarter, seed=%d", seed)
+                    .isTrue();
+            standard.reservation.releaseAll();
+        }
     }
 
     private Request startRequest(String tenant, long byteCount) {
@@ -167,18 +282,27 @@ class WaitingShareTest {
         return request;
     }
 
-    /** During the outage, the metadata shows only the tenants whose names start with "red" as unwritable. */
     private final class Request {
         final MemoryBudget.Reservation reservation = budget.createReservation();
         final String tenant;
+        final boolean isAbleToWait;
         long requiredBytes;
         long heldBytes;
-        boolean isStalled;
+
+        /** The rest of {@link #requiredBytes} is for a pipeline. */
+        long parsedBytes;
 
         Request(String tenant) {
+            this(tenant, /* isAbleToWait= */ true);
+        }
+
+        Request(String tenant, boolean isAbleToWait) {
             this.tenant = tenant;
+            this.isAbleToWait = isAbleToWait;
             reservation.setTenant(new Tenant(tenant, ""));
-            reservation.markAsAbleToWait(() -> !hasOutage || !tenant.startsWith("red"));
+            if (isAbleToWait) {
+                reservation.markAsAbleToWait(() -> !unwritableTenants.test(tenant));
+            }
             reservation.setInRepeatableStep(true);
         }
 

@@ -28,6 +28,7 @@ import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Held bulks leave half of the request memory to other clients. */
 class HeldBulkMemoryIT {
@@ -246,6 +247,65 @@ class HeldBulkMemoryIT {
                     .requireSuccess();
 
             assertThat(response.join().text()).contains("\"errors\":false");
+        }
+    }
+
+    /** The body and the outputs are 3.4 MB and 24 MB. winston would resend the whole bulk after any refusal. */
+    @ParameterizedTest
+    @ValueSource(strings = {"logs", "source"})
+    void bulkWhosePipelineOutputsExceedTheMemoryIsStoredOnce(String firstIndex) throws Exception {
+        try (TestCluster cluster = startSmallNode()) {
+            JsonClient client = cluster.getClient().withHeader("x-elastic-client-meta", "es=8.15.0,js=20.0.0");
+            Map<String, Object> copy = Map.of("set", Map.of("field", "copy", "value", "{{{text}}}{{{text}}}"));
+            Map<String, Object> redirect = Map.of("set", Map.of("field", "_index", "value", "logs"));
+            Map<String, Object> finalCopy = Map.of("set", Map.of("field", "final", "value", "{{{copy}}}{{{copy}}}"));
+            client.put("/_ingest/pipeline/copy", Map.of("processors", List.of(copy, redirect)))
+                    .requireSuccess();
+            client.put("/_ingest/pipeline/final", Map.of("processors", List.of(finalCopy)))
+                    .requireSuccess();
+            client.put("/logs", Map.of("settings", Map.of("final_pipeline", "final")))
+                    .requireSuccess();
+            String item = "{\"index\":{},\"attempts\":0}\n{\"text\":\"" + "x".repeat(4000) + "\"}\n";
+
+            JsonResponse response = client.post("/" + firstIndex + "/_bulk?pipeline=copy&refresh", item.repeat(850));
+
+            assertThat(response.text()).contains("\"errors\":false");
+            assertThat(client.get("/logs/_count?q=final:*")
+                            .requireSuccess()
+                            .path("count")
+                            .asInt())
+                    .isEqualTo(850);
+        }
+    }
+
+    /** Each bulk starts with a healthy index, so that the node cannot foresee its refusal. Together they exceed the limit. */
+    @Test
+    void bulksWithUnforeseenRefusalsAreAllHeld() throws Exception {
+        try (TestCluster cluster = startSmallNode()) {
+            JsonClient client = cluster.getClient();
+            JsonClient javaClient = client.withHeader("x-elastic-client-meta", JAVA_METADATA);
+            client.put(
+                            "/red?wait_for_active_shards=0",
+                            Map.of("settings", Map.of("number_of_shards", 1, "number_of_replicas", 2)))
+                    .requireSuccess();
+            String redItem = BULK.replace("{},\"attempts\":0", "{\"_index\":\"red\"}");
+            List<CompletableFuture<JsonResponse>> responses = new ArrayList<>();
+            for (int number = 0; number < 5; number++) {
+                String index = "first-" + number;
+                String bulk = SMALL_BULK.replace("{}", "{\"_index\":\"" + index + "\"}") + redItem.repeat(4);
+                responses.add(CompletableFuture.supplyAsync(
+                        () -> javaClient.post("/_bulk", bulk), Thread::startVirtualThread));
+                waitUntil(
+                        "the first line is stored",
+                        () -> client.get("/" + index + "/_count").text().contains("\"count\":1"));
+            }
+
+            String otherBulk = BULK.replace(",\"attempts\":0", "");
+            assertThat(client.post("/healthy/_bulk", otherBulk).text()).contains("\"errors\":false");
+            assertThat(javaClient.post("/healthy/_bulk", otherBulk).text()).contains("\"errors\":false");
+            client.put("/red/_settings", Map.of("number_of_replicas", 0)).requireSuccess();
+
+            assertThat(responses).allMatch(response -> response.join().text().contains("\"errors\":false"));
         }
     }
 

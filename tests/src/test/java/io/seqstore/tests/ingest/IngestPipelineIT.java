@@ -498,14 +498,18 @@ class IngestPipelineIT {
         putPipeline("growing", "{'set':{'field':'a','value':'" + "x".repeat(100_000) + "'}}")
                 .requireSuccess();
 
-        JsonNode response = connectJavaScriptHelper()
-                .post("/growing/_bulk?pipeline=growing", "{\"index\":{}}\n{}\n".repeat(1000))
+        String bulk = "{\"index\":{}}\n{}\n".repeat(1000);
+
+        JsonNode response = client.post("/growing/_bulk?pipeline=growing", bulk).requireSuccess();
+        JsonNode heldResponse = connectJavaScriptHelper()
+                .post("/growing/_bulk?pipeline=growing", bulk)
                 .requireSuccess();
 
         assertThat(response.findValuesAsText("status"))
                 .startsWith("201")
                 .endsWith("429")
                 .containsOnly("201", "429");
+        assertThat(heldResponse.findValuesAsText("status")).hasSize(1000).containsOnly("201");
     }
 
     @Test

@@ -110,12 +110,13 @@ final class Plan {
         return encodedDefinition;
     }
 
-    /** The index orders -0.0 before 0.0, where a further key must decide between them. */
-    private static boolean hasIndexedKeys(Step.Limit limit) {
+    /** The index orders -0.0 before 0.0, where a further key must decide between them. Release 0.4.0 ignores that. */
+    private boolean hasIndexedKeys(Step.Limit limit) {
         return limit.keys().size() <= MAX_HIT_SORT_KEY_COUNT
-                && limit.keys().stream()
-                        .limit(Math.max(0, limit.keys().size() - 1))
-                        .noneMatch(key -> key.expression().type() == DataType.DOUBLE)
+                && (definition.allowsRelease4()
+                        || limit.keys().stream()
+                                .limit(Math.max(0, limit.keys().size() - 1))
+                                .noneMatch(key -> key.expression().type() == DataType.DOUBLE))
                 && limit.listInputs().stream()
                         .map(Variable::findField)
                         .allMatch(field -> field != null

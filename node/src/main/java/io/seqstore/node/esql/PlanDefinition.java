@@ -26,6 +26,11 @@ record PlanDefinition(
         int maxHitCount,
         boolean requiresAllFields,
         int originYear) {
+    /** Returns whether a node of release 0.4.0 may derive a plan from this. Its strategy and its rows must then be those of this release. */
+    boolean allowsRelease4() {
+        return originYear == 0;
+    }
+
     /** Returns a string for the JSON body of a search. */
     String encode() {
         WireWriter writer = new WireWriter()

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
  * {@code -Ddifferential.requests} select other documents and requests.
  */
 class PhysicalStateIT {
-    private static final long SEED = Long.getLong("differential.seed", 1);
+    static final long SEED = Long.getLong("differential.seed", 1);
     private static final int REQUEST_COUNT = Integer.getInteger("differential.requests", 300);
     private static final String SNAPSHOT = "/_snapshot/repository/corpus";
     private static final String WAIT = "?wait_for_completion=true";
@@ -43,11 +43,7 @@ class PhysicalStateIT {
     Path directory;
 
     private final StateCorpus corpus = new StateCorpus(SEED);
-    private final List<Request> requests = Stream.concat(
-                    StateRequests.REGRESSIONS.stream(),
-                    Stream.generate(new StateRequests(corpus, new RandomValues(SEED))::createRequest))
-            .limit(REQUEST_COUNT)
-            .toList();
+    private final List<Request> requests = createRequests(corpus);
 
     @Test
     void givesTheSameAnswersInEveryStateWithAndWithoutShortcuts() throws Exception {
@@ -90,6 +86,48 @@ class PhysicalStateIT {
         assertThat(optimized.mergedBytes).as("index bytes with hashes").isLessThan(plain.mergedBytes * 3 / 4);
     }
 
+    static List<Request> createRequests(StateCorpus corpus) {
+        return Stream.concat(
+                        StateRequests.REGRESSIONS.stream(),
+                        Stream.generate(new StateRequests(corpus, new RandomValues(SEED))::createRequest))
+                .limit(REQUEST_COUNT)
+                .toList();
+    }
+
+    /** Returns the response without what may depend on the state, or the status of a refusal. */
+    static JsonNode fetchAnswer(JsonClient client, Request request) {
+        JsonResponse response = client.post(request.path(), request.body());
+        assertThat(response.status())
+                .as("%s returned %s", request, response.text())
+                .isIn(200, 400);
+        // An index that a time range omits has no matches, so its warnings are not reported.
+        List<String> ignoredKeys = request.body().contains("@timestamp")
+                ? List.of("took", "_shards", "warnings")
+                : List.of("took", "_shards");
+        return response.isSuccessful()
+                ? ((ObjectNode) response.getJson()).without(ignoredKeys)
+                : IntNode.valueOf(response.status());
+    }
+
+    static void fillIndices(JsonClient client, StateCorpus corpus, String mapping) {
+        corpus.bulksByIndex.forEach((index, bulks) -> {
+            client.put(
+                            "/" + index,
+                            "{\"settings\":{\"number_of_shards\":%d,\"number_of_replicas\":0},\"mappings\":%s}"
+                                    .formatted(index.equals(INDICES.getLast()) ? 2 : 1, mapping))
+                    .requireSuccess();
+            bulks.forEach(bulk -> writeBulk(client, index, bulk));
+        });
+    }
+
+    private static void writeBulk(JsonClient client, String index, String bulk) {
+        assertThat(client.post("/" + index + "/_bulk?refresh=true", bulk)
+                        .requireSuccess()
+                        .path("errors")
+                        .asBoolean(true))
+                .isFalse();
+    }
+
     /** Takes the corpus through all states on a node of its own. */
     private final class NodeRun {
         final boolean allowsShortcuts;
@@ -115,7 +153,7 @@ class PhysicalStateIT {
                     .start()) {
                 cluster = started;
                 client = cluster.getClient();
-                fillIndices();
+                fillIndices(client, corpus, StateCorpus.MAPPING);
                 recordAnswers("tail");
                 sealIndices();
                 recordAnswers("sealed");
@@ -143,47 +181,14 @@ class PhysicalStateIT {
             answersByState.put(
                     state,
                     requests.stream()
-                            .gather(Gatherers.mapConcurrent(2, this::fetchAnswer))
+                            .gather(Gatherers.mapConcurrent(2, request -> fetchAnswer(client, request)))
                             .toList());
-        }
-
-        /** Returns the response without what may depend on the state, or the status of a refusal. */
-        private JsonNode fetchAnswer(Request request) {
-            JsonResponse response = client.post(request.path(), request.body());
-            assertThat(response.status())
-                    .as("%s returned %s", request, response.text())
-                    .isIn(200, 400);
-            // An index that a time range omits has no matches, so its warnings are not reported.
-            List<String> ignoredKeys = request.body().contains("@timestamp")
-                    ? List.of("took", "_shards", "warnings")
-                    : List.of("took", "_shards");
-            return response.isSuccessful()
-                    ? ((ObjectNode) response.getJson()).without(ignoredKeys)
-                    : IntNode.valueOf(response.status());
-        }
-
-        private void fillIndices() {
-            corpus.bulksByIndex.forEach((index, bulks) -> {
-                client.put(
-                                "/" + index,
-                                "{\"settings\":{\"number_of_shards\":%d},\"mappings\":%s}"
-                                        .formatted(index.equals(INDICES.getLast()) ? 2 : 1, StateCorpus.MAPPING))
-                        .requireSuccess();
-                bulks.forEach(bulk -> writeBulk(index, bulk));
-            });
-        }
-
-        private void writeBulk(String index, String bulk) {
-            assertThat(client.post("/" + index + "/_bulk?refresh=true", bulk)
-                            .requireSuccess()
-                            .path("errors")
-                            .asBoolean(true))
-                    .isFalse();
         }
 
         /** Overwrites one in {@code divisor} documents. */
         private void overwriteDocuments(int divisor, UnaryOperator<String> change) {
             corpus.sourcesByIndex.forEach((index, sources) -> writeBulk(
+                    client,
                     index,
                     sources.entrySet().stream()
                             .filter(entry -> entry.getKey().hashCode() % divisor == 0)
@@ -232,7 +237,7 @@ class PhysicalStateIT {
             Request scoredSearch = new Request("/_search", """
                     {"pit":{"id":"%s"},"size":100,"sort":["_score","uid"],"query":{"match":{"line":%s}}}""".formatted(
                             pointInTime, RandomValues.quoteText(String.join(" ", corpus.lines.subList(0, 60)))));
-            JsonNode expectedScores = fetchAnswer(scoredSearch).required("hits");
+            JsonNode expectedScores = fetchAnswer(client, scoredSearch).required("hits");
 
             overwriteDocuments(5, _ -> "{}");
             Polling.waitUntil("the history is compacted", () -> {
@@ -247,7 +252,9 @@ class PhysicalStateIT {
                     .as("the scroll of %s is unchanged", name)
                     .isTrue();
             assertThat(JsonComparison.findDifference(
-                            name, expectedScores, fetchAnswer(scoredSearch).path("hits")))
+                            name,
+                            expectedScores,
+                            fetchAnswer(client, scoredSearch).path("hits")))
                     .isNull();
             client.send("DELETE", "/_pit", Map.of("id", pointInTime)).requireSuccess();
             client.delete("/_search/scroll/_all");

@@ -16,8 +16,8 @@ public enum SearchKind {
             "{'bool':{'filter':[$range,{'match':{'log.level':'ERROR'}}]}}",
             "'result':{'terms':{'missing':'none','field':'service.name$keyword'}}")),
     FILTERED_HISTOGRAM(createAggregation(createFilter("message:$text"), "'result':$histogram")),
-    LOG_VOLUME(
-            createAggregation("$range", "'result':{'terms':{'field':'log.level$keyword'},'aggs':{'time':$histogram}}")),
+    LOG_VOLUME(createAggregation(
+            "$range", "'result':{'terms':{$missing'field':'log.level$keyword'},'aggs':{'time':$histogram}}")),
     LOG_PANEL("{'size':500,'sort':[$newest,{'_doc':'desc'}],'fields':['@timestamp'],'aggs':{'time':$histogram},"
             + "'highlight':{'fields':{'*':{}},'fragment_size':2147483647},'query':" + createFilter("$text") + "}"),
     PREFIX(createNewestHits("message:0x$hex* AND log.level:WARN")),
@@ -26,7 +26,7 @@ public enum SearchKind {
     NUMERIC_RANGE(createAggregation(createFilter("http.status_code:>=500 AND http.bytes:>$number00"), "")),
     SORT_AFTER(
             "{'size':100,'query':$range,'sort':[{'event.duration':'desc'},$newest],'search_after':[$number000000,0]}"),
-    MANY_TERMS(createAggregation("$range", "'result':{'terms':{'field':'user.id$keyword'}}")),
+    MANY_TERMS(createAggregation("$range", "'result':{'terms':{$missing'field':'user.id$keyword'}}")),
     CARDINALITY(createAggregation("$range", "'users':{'cardinality':{'field':'user.id$keyword'}}")),
     PERCENTILES(createAggregation("$range", "'latency':{'percentiles':{'field':'event.duration'}}")),
     FILTERS(createAggregation(
@@ -36,7 +36,7 @@ public enum SearchKind {
     NESTED_METRICS(
             createAggregation(
                     "$range",
-                    "'result':{'terms':{'field':'host.name$keyword'},'aggs':{'time':{'date_histogram':"
+                    "'result':{'terms':{$missing'field':'host.name$keyword'},'aggs':{'time':{'date_histogram':"
                             + "{'field':'@timestamp','fixed_interval':'1m'},'aggs':{'bytes':{'avg':{'field':'http.bytes'}}}}}}"));
 
     static final List<SearchKind> DEFAULTS = List.of(RARE_TERM, COMMON_TERM, PHRASE, NEWEST_500, HISTOGRAM, TERMS);

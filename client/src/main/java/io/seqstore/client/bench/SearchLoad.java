@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.client.ClientResponse;
+import io.seqstore.client.generator.DocumentShape;
 import io.seqstore.client.generator.LogGenerator;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -42,6 +43,10 @@ final class SearchLoad {
     private final RunContext context;
     private final Workload workload;
     private final String keywordSuffix;
+
+    /** Gives a bucket to the documents without the field, if there can be any. */
+    private final String missingOption;
+
     private final Map<SearchKind, Histogram> latencies = new EnumMap<>(SearchKind.class);
     private PrintWriter searchLog = new PrintWriter(Writer.nullWriter());
 
@@ -49,6 +54,9 @@ final class SearchLoad {
         this.context = context;
         this.workload = workload;
         keywordSuffix = context.options().mapping == BenchOptions.MappingType.DYNAMIC ? ".keyword" : "";
+        boolean hasAllFields = context.options().documentFile == null
+                && !List.of(DocumentShape.SMALL, DocumentShape.MIXED).contains(context.options().shape);
+        missingOption = hasAllFields ? "" : "'missing':'none',";
         for (SearchKind kind : SearchKind.values()) {
             latencies.put(kind, new ConcurrentHistogram(3));
         }
@@ -145,6 +153,7 @@ final class SearchLoad {
         long firstDocumentNumber = random.nextLong(context.nextDocumentNumber().get() / 2 + 1);
         return kind.template
                 .replace("$keyword", keywordSuffix)
+                .replace("$missing", missingOption)
                 .replace("$trace", context.generator().getTraceId(visibleDocumentNumber))
                 .replace("$text", text)
                 .replace("$hex", HexFormat.of().toHexDigits((byte) random.nextInt()))

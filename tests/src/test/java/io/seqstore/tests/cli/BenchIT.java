@@ -11,6 +11,29 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BenchIT {
+    /** A quarter of the documents lack the fields of these aggregations. */
+    @Test
+    void acceptsTheBucketsOfMixedDocuments() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1)) {
+            String output = runSeqstore(
+                            "bench",
+                            "--url=" + cluster.getNode("node-1").getHttpUrl(),
+                            "--json",
+                            "--shape=mixed",
+                            "--shards=1",
+                            "--replicas=0",
+                            "--rate=500",
+                            "--preload=1000",
+                            "--warmup=0",
+                            "--duration=2",
+                            "--search-kinds=many_terms,nested_metrics",
+                            "--searches-per-second=6")
+                    .requireStatus(0);
+
+            assertThat(output).contains("\"wrong_answers\":0", "\"failed_searches\":0");
+        }
+    }
+
     @Test
     void spreadsTheDocumentsOfOneBulkFromAFileOverIndices(@TempDir Path directory) throws Exception {
         Path file = Files.writeString(

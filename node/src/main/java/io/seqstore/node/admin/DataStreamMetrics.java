@@ -8,7 +8,7 @@ import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
-import io.seqstore.node.catalog.name.IndexNames;
+import io.seqstore.node.catalog.name.IndexGroup;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,14 +24,20 @@ final class DataStreamMetrics {
     private DataStreamMetrics() {}
 
     static List<GaugeSnapshot> createGauges(ClusterMetadata metadata, List<CopyStatistics> copies) {
+        Map<String, String> streamsByIndex = new HashMap<>();
+        IndexGroup.ENTRIES.getValues(metadata).forEach((name, group) -> {
+            if (group.isDataStream()) {
+                group.members().forEach(member -> streamsByIndex.put(member.indexName(), name));
+            }
+        });
         Map<String, Usage> usages = new HashMap<>();
         Set<Long> countedIndexIds = new HashSet<>();
         for (CopyStatistics copy : copies) {
             IndexMetadata index = metadata.findIndex(copy.status().shardId().indexId());
-            if (index != null && index.name().startsWith(IndexNames.BACKING_INDEX_PREFIX)) {
+            if (index != null && streamsByIndex.containsKey(index.name())) {
                 boolean isPrimary = copy.status().primary();
                 usages.merge(
-                        IndexNames.getResourceName(index.name()),
+                        streamsByIndex.get(index.name()),
                         new Usage(
                                 isPrimary ? copy.documentCount() : 0,
                                 isPrimary ? copy.received() : ReceivedCounts.ZERO,
@@ -44,7 +50,7 @@ final class DataStreamMetrics {
                 createGauge(
                         "coverage_ratio",
                         "Share of the shards that are this node's primaries. A sum over the nodes has each shard once only if this sum is 1",
-                        computeCoverages(metadata, usages.keySet(), copies),
+                        computeCoverages(metadata, streamsByIndex, usages.keySet(), copies),
                         Double::doubleValue),
                 createGauge("documents", "Live documents in this node's primaries", usages, Usage::documentCount),
                 createGauge(
@@ -66,7 +72,10 @@ final class DataStreamMetrics {
     }
 
     private static Map<String, Double> computeCoverages(
-            ClusterMetadata metadata, Set<String> streamNames, List<CopyStatistics> copies) {
+            ClusterMetadata metadata,
+            Map<String, String> streamsByIndex,
+            Set<String> streamNames,
+            List<CopyStatistics> copies) {
         Set<ShardId> primaryIds = copies.stream()
                 .filter(copy -> copy.status().primary())
                 .map(copy -> copy.status().shardId())
@@ -75,10 +84,10 @@ final class DataStreamMetrics {
         streamNames.forEach(name -> shardIdsByStream.put(name, new ArrayList<>()));
         for (IndexMetadata index : metadata.getIndices()) {
             // An archived index has no primaries, and a shard that never had one has no documents.
-            List<ShardId> shardIds = index.name().startsWith(IndexNames.BACKING_INDEX_PREFIX)
-                            && index.settings().getArchive() == null
-                    ? shardIdsByStream.get(IndexNames.getResourceName(index.name()))
-                    : null;
+            List<ShardId> shardIds =
+                    streamsByIndex.containsKey(index.name()) && index.settings().getArchive() == null
+                            ? shardIdsByStream.get(streamsByIndex.get(index.name()))
+                            : null;
             if (shardIds != null) {
                 metadata.getShards(index).stream()
                         .filter(shard -> shard.primaryTerm() > 0)

@@ -130,6 +130,30 @@ class UsageIT {
         }
     }
 
+    @Test
+    void metricsFollowTheMembersOfAStream() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1)) {
+            RestChecker rest = new RestChecker(cluster.getClient());
+            rest.sendRequest("PUT /_data_stream/" + STREAM);
+            writeBulk(cluster.getClient(), 2);
+            String firstIndex = rest.sendRequest("POST /" + STREAM + "/_rollover")
+                    .required("old_index")
+                    .asText();
+            rest.indexDocuments("added", List.of("{}"));
+            cluster.waitForGreen();
+
+            rest.sendRequest("""
+                    POST /_data_stream/_modify {'actions':[{'remove_backing_index':{'data_stream':'%1$s','index':'%2$s'}},
+                     {'add_backing_index':{'data_stream':'%1$s','index':'added'}}]}""".formatted(STREAM, firstIndex));
+
+            Polling.waitUntil(
+                    "the metrics have only the added index",
+                    () -> sumGauge(cluster, "received_bytes", "node-1") == "{}".length());
+            assertThat(sumGauge(cluster, "documents", "node-1")).isEqualTo(1);
+            assertThat(sumGauge(cluster, COVERAGE, "node-1")).isEqualTo(1);
+        }
+    }
+
     /** Bulks are rows or columns by their size. The last item repeats an id, and so is refused. */
     private void writeBulk(JsonClient client, int number) {
         String idPrefix = "{\"create\":{\"_id\":\"" + documentCount.get() + "-";

@@ -21,6 +21,8 @@ That test needs no mapping, because an estimate now takes such a reading even wh
 **Cost.** Bulks and searches store and do nothing more. An update, and the restore of a document with a client's id, reads the top level of its source once more, which was not measured. An inherited time takes 9 bytes.
 A salvage cannot rebuild the metadata of such a batch from the id index, as with routing. A cluster of 0.4.0 cannot restore a snapshot that has one.
 
-**Not covered.** A value that reaches `@timestamp` through `copy_to`. Writing a whole document again, as an import of a salvage does, is a new write.
+**`copy_to`.** A later fix covers a value that a field or a dynamic template copies to `@timestamp`, at a path of up to 512 characters. Only in an index with such a mapping, the whole source is read once more; that was not measured.
+
+**Not covered.** Writing a whole document again, as an import of a salvage does, is a new write.
 
 **Tests.** `EstimatedTimestampIT`, `SourceTimestampsTest`, and `OperationCopyTest`.

@@ -8,6 +8,13 @@
 
 **Fix.** An inherited write time also needs the cluster's level.
 
-**Open.** The upgraded copies of such an index still estimate, and the others do not, so they can disagree on a time range until the upgrade ends. A mount of an archive with the new format gets 503 beside 0.4.0.
+**Second fix.** The upgraded copies still estimated, and the others did not, which their segments would keep after the upgrade. An estimate now needs the level too, and the finalization first removes the key from such indices.
 
-**Test.** `LaterFormatRestoreIT#restoreThroughAnEarlierNodeWritesNoLaterFormat` failed without the fix.
+A node of 0.4.0 cannot read an archive with an inherited write time, so its searches got 503. An archive of level 4 now keeps the key, and upgraded nodes choose upgraded nodes to serve it.
+Restoring and archiving it again was rejected: nothing records which archives have such a batch, and a mount of any other would then need a writable repository.
+
+**Cost.** During an upgrade, the upgraded nodes serve all of their own searches of such an archive.
+
+**Open.** A search that a node of 0.4.0 coordinates can still get 503, because that node chooses who serves it.
+
+**Tests.** In `LaterFormatRestoreIT`, `restoreThroughAnEarlierNodeWritesNoLaterFormat` and `searchesRestoredAndMountedIndicesWithEstimates` failed without their fixes.

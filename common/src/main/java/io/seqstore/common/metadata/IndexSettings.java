@@ -275,13 +275,16 @@ public final class IndexSettings {
         return isWriteBlocked;
     }
 
-    public boolean estimatesTimestamps() {
+    public boolean hasEstimatesKey() {
         return values.containsKey(ESTIMATES_TIMESTAMPS_KEY);
     }
 
-    /** Returns whether an operation may store an inherited write time. A restore by release 0.4.0 keeps the key at its lower level. */
-    public boolean storesWriteTimes(ClusterMetadata metadata) {
-        return estimatesTimestamps() && FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_5_0);
+    /**
+     * Returns whether the copies estimate timestamps, and store inherited write times. A restore by release 0.4.0 keeps the key at its
+     * lower level, and the finalization removes it.
+     */
+    public boolean estimatesTimestamps(ClusterMetadata metadata) {
+        return hasEstimatesKey() && FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_5_0);
     }
 
     /** Returns the source bytes per second that the whole index accepts, or -1 for no limit. */

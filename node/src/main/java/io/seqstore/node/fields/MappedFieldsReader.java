@@ -24,6 +24,7 @@ import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.MappingUpdates;
+import io.seqstore.search.mapping.SourceTimestamps;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,22 @@ public final class MappedFieldsReader {
             .executor(Runnable::run)
             .build();
 
+    /** Keyed by identity, as {@link #CATALOGS}. */
+    private static final LoadingCache<IndexMetadata, SourceTimestamps> SOURCE_TIMESTAMPS = Caffeine.newBuilder()
+            .weakKeys()
+            .softValues()
+            .executor(Runnable::run)
+            .build(index -> new SourceTimestamps(index.mappings().stream()
+                    .map(MappingVersion::mappingJson)
+                    .filter(json -> json.contains("copy_to"))
+                    .map(MAPPINGS::get)
+                    .toList()));
+
     private MappedFieldsReader() {}
+
+    public static SourceTimestamps getSourceTimestamps(IndexMetadata index) {
+        return SOURCE_TIMESTAMPS.get(index);
+    }
 
     public static Mapping getMapping(IndexMetadata index, int mappingVersion) {
         return MAPPINGS.get(index.mappings().get(mappingVersion).mappingJson());

@@ -106,7 +106,8 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
 
     @Override
     public boolean estimatesTimestamps() {
-        return metadata.get().getIndex(indexId).settings().estimatesTimestamps();
+        ClusterMetadata current = metadata.get();
+        return current.getIndex(indexId).settings().estimatesTimestamps(current);
     }
 
     /** Throws a status 503 error if a batch arrived before the metadata with its mapping version. */

@@ -9,9 +9,11 @@ import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.concurrent.Futures;
+import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.node.peer.Peers;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
@@ -62,8 +64,10 @@ final class ShardRestore {
                 repository,
                 shard,
                 batch -> Compaction.findDroppable(batch, 0, batch.getLastSeqNo(), obsoleteSeqNos::addLong));
-        boolean storesWriteTimes =
-                peers.getMetadata().getIndex(shardId.indexId()).settings().storesWriteTimes(peers.getMetadata());
+        ClusterMetadata metadata = peers.getMetadata();
+        IndexMetadata target = metadata.getIndex(shardId.indexId());
+        boolean storesWriteTimes = target.settings().estimatesTimestamps(metadata);
+        SourceTimestamps timestamps = MappedFieldsReader.getSourceTimestamps(target);
         SourceReader reader = new SourceReader();
         IncrementFile.readBatches(repository, shard, batch -> {
             selectMappingVersion(batch.getMappingVersion());
@@ -81,7 +85,7 @@ final class ShardRestore {
                     long writeMillis = storesWriteTimes
                             ? batch.getOperation(index).getInheritableWriteMillis()
                             : Operation.NO_TIME;
-                    if (writeMillis != Operation.NO_TIME && SourceTimestamps.findEstimableValue(source) != null) {
+                    if (writeMillis != Operation.NO_TIME && timestamps.findEstimableValue(source) != null) {
                         item = item.withInheritedWriteMillis(writeMillis);
                     }
                     addDocument(new Document(item, source));

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.replication.port.UpdateFunction;
 import io.seqstore.search.mapping.SourceTimestamps;
 import java.io.IOException;
@@ -42,9 +44,10 @@ public final class DocumentUpdater implements UpdateFunction {
     }
 
     @Override
-    public boolean needsOriginalWriteTime(byte[] currentSource, byte[] updatedSource) {
-        String timestamp = SourceTimestamps.findEstimableValue(currentSource);
-        return timestamp != null && timestamp.equals(SourceTimestamps.findEstimableValue(updatedSource));
+    public boolean needsOriginalWriteTime(IndexMetadata index, byte[] currentSource, byte[] updatedSource) {
+        SourceTimestamps timestamps = MappedFieldsReader.getSourceTimestamps(index);
+        String timestamp = timestamps.findEstimableValue(currentSource);
+        return timestamp != null && timestamp.equals(timestamps.findEstimableValue(updatedSource));
     }
 
     private void checkSize(String id, int byteCount, long maxBytes) {

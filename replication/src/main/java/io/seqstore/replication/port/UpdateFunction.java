@@ -1,5 +1,6 @@
 package io.seqstore.replication.port;
 
+import io.seqstore.common.metadata.IndexMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the body of an update request to a document. */
@@ -13,7 +14,7 @@ public interface UpdateFunction {
     byte @Nullable [] applyUpdate(String id, byte @Nullable [] currentSource, byte[] updateBody);
 
     /** Returns whether both sources have the same timestamp, and its estimate can depend on the time of its write. */
-    default boolean needsOriginalWriteTime(byte[] currentSource, byte[] updatedSource) {
+    default boolean needsOriginalWriteTime(IndexMetadata index, byte[] currentSource, byte[] updatedSource) {
         return false;
     }
 }

@@ -48,6 +48,7 @@ final class VersionResolver {
     private final long startMillis;
     private final CopyLog log;
     private final UpdateFunction updateFunction;
+    private final IndexMetadata indexMetadata;
     private final boolean storesWriteTimes;
     private final RetryGuard retryGuard;
     private final WriteRequest request;
@@ -82,7 +83,8 @@ final class VersionResolver {
         startMillis = host.getPorts().clock().getMonotonicMillis();
         this.log = copy.getLog();
         this.updateFunction = copy.getHost().getPorts().updateFunction();
-        storesWriteTimes = copy.getIndex().settings().storesWriteTimes(host.getMetadata());
+        indexMetadata = copy.getIndex();
+        storesWriteTimes = indexMetadata.settings().estimatesTimestamps(host.getMetadata());
         this.retryGuard = retryGuard;
         this.request = request;
         this.attempt = attempt;
@@ -355,7 +357,8 @@ final class VersionResolver {
                         item,
                         id,
                         current,
-                        storesWriteTimes && updateFunction.needsOriginalWriteTime(currentSource, mergedSource));
+                        storesWriteTimes
+                                && updateFunction.needsOriginalWriteTime(indexMetadata, currentSource, mergedSource));
             }
             stageOperation(itemIndex, item, current, mergedSource);
         } else {

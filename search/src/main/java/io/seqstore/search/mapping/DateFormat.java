@@ -32,6 +32,7 @@ import java.util.IllformedLocaleException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -164,10 +165,14 @@ public final class DateFormat {
         return tryParse(text, zone, roundUp, ZoneNames.COMMON);
     }
 
-    /** Returns the most likely time of a line that arrived at {@code writeTime}, and whose timestamp has no single reading. */
-    public Instant estimateTime(String text, Instant writeTime) {
+    /**
+     * Returns the most likely time of a line that arrived at {@code writeTime}, and whose timestamp has no single reading.
+     *
+     * @param isInRange whether the field can hold a time; a reading by this format that it cannot hold is ignored
+     */
+    public Instant estimateTime(String text, Instant writeTime, Predicate<Instant> isInRange) {
         Instant instant = tryParse(text, ZoneOffset.UTC, false, ZoneNames.forWriteTime(writeTime));
-        return instant != null ? instant : LogTimestamps.estimateTime(text, writeTime);
+        return instant != null && isInRange.test(instant) ? instant : LogTimestamps.estimateTime(text, writeTime);
     }
 
     public @Nullable Instant tryParse(String text, ZoneId zone, boolean roundUp, ZoneNames zoneNames) {

@@ -96,6 +96,25 @@ public final class DynamicRules {
                 && templates.stream().anyMatch(template -> template.mapping.findValue(name) != null);
     }
 
+    /** Returns whether some template can have {@code target} in {@code copy_to}. */
+    boolean hasCopyTarget(String target) {
+        return templates.stream()
+                .flatMap(template -> Mapping.readStrings(template.mapping.path("copy_to")).stream())
+                .anyMatch(copyTarget -> Wildcards.matches(copyTarget.replace(NAME_PLACEHOLDER, "*"), target));
+    }
+
+    /** Returns whether a template that matches {@code path}, for any type of value, has {@code target} in {@code copy_to}. */
+    boolean canCopyValues(String path, String target) {
+        String name = path.substring(path.lastIndexOf('.') + 1);
+        return templates.stream()
+                .anyMatch(template -> Mapping.readStrings(template.mapping.path("copy_to")).stream()
+                                .anyMatch(copyTarget -> copyTarget
+                                        .replace(NAME_PLACEHOLDER, name)
+                                        .equals(target))
+                        && template.name.test(name)
+                        && template.path.test(path));
+    }
+
     /** Applies date and numeric detection to a JSON string. */
     public ValueType detectType(String text) {
         // ISO 8601 would read a number with a plus sign as an expanded year.

@@ -108,7 +108,8 @@ class LogTimestampsTest {
             soon                         | 2027-01-05T10:00:01Z | 2027-01-05T10:00:01Z
             """)
     void estimatesATimeFromItsWrite(String text, Instant writeTime, Instant expectedTime) {
-        assertThat(DateFormat.DEFAULT_TIMESTAMP.estimateTime(text, writeTime)).isEqualTo(expectedTime);
+        assertThat(DateFormat.DEFAULT_TIMESTAMP.estimateTime(text, writeTime, _ -> true))
+                .isEqualTo(expectedTime);
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +23,7 @@ class SourceTimestampsTest {
     void needsNoWriteTimeForAnOrdinaryTimestampWithAnyFormat(String text) {
         assertThat(findValue("{'a':{'@timestamp':'noon'},'@timestamp':'" + text + "','b':[1]}"))
                 .isNull();
-        assertThat(DateFormat.forPattern("dd|MM|yyyy").estimateTime(text, Instant.EPOCH))
+        assertThat(DateFormat.forPattern("dd|MM|yyyy").estimateTime(text, Instant.EPOCH, _ -> true))
                 .isEqualTo("2027-01-05T10:00:00Z");
     }
 
@@ -33,6 +34,7 @@ class SourceTimestampsTest {
                 "'2027-01-05 10:00:00 PST'",
                 "'2027-02-30T10:00:00Z'",
                 "'1969-01-05T10:00:00Z'",
+                "9223372036",
                 "1e999",
                 "true",
                 "{'$date':1}",
@@ -55,7 +57,24 @@ class SourceTimestampsTest {
         assertThat(value).isNotEqualTo(findValue("{'@timestamp':[" + elements + "2]}"));
     }
 
-    private static @Nullable Object findValue(String source) {
-        return SourceTimestamps.findEstimableValue(source.replace('\'', '"').getBytes(UTF_8));
+    @ParameterizedTest
+    @ValueSource(strings = {"{'a':{'time':#}}", "{'a.time':[null,[#]]}", "{'b':[1,{'x':{},'sent_at':#}],'c':[]}"})
+    void findsAValueThatIsCopiedToTheTimestamp(String source) {
+        Mapping mapping = Mapping.parse("""
+                {'dynamic_templates':[{'times':{'match':'*_at','mapping':{'copy_to':['all','@timestamp']}}}],
+                 'properties':{'a.time':{'type':'keyword','copy_to':'@timestamp'},'mapped_at':{'type':'keyword'}}}""".replace('\'', '"'));
+
+        assertThat(findValue(source.replace("#", "'noon'"), mapping))
+                .isNotNull()
+                .isEqualTo(findValue("{'mapped_at':'x'," + source.substring(1).replace("#", "'noon'"), mapping))
+                .isNotEqualTo(findValue(source.replace("#", "'later'"), mapping));
+        assertThat(findValue(source.replace("#", "'2027-01-05T10:00:00Z'"), mapping))
+                .isNull();
+        assertThat(findValue(source.replace("#", "'noon'"), Mapping.EMPTY)).isNull();
+    }
+
+    private static @Nullable Object findValue(String source, Mapping... mappings) {
+        return new SourceTimestamps(List.of(mappings))
+                .findEstimableValue(source.replace('\'', '"').getBytes(UTF_8));
     }
 }

@@ -71,6 +71,44 @@ class EstimatedTimestampIT {
         }
     }
 
+    @Test
+    void keepsTheEstimateOfACopiedValueOrOneOutOfRange(@TempDir Path directory) throws Exception {
+        try (TestCluster started = TestCluster.builder(1)
+                .withSetting("path.repo", directory.toString())
+                .start()) {
+            cluster = started;
+            rest = new RestChecker(cluster.getClient());
+            rest.sendRequest("PUT /_snapshot/backup {'type':'fs','settings':{'location':'backup'}}");
+            rest.sendRequest("""
+                    PUT /logs {'mappings':{'dynamic_templates':[{'times':{'match':'*_at','mapping':{'copy_to':'@timestamp'}}}],
+                     'properties':{'@timestamp':{'type':'date_nanos','format':'epoch_second'},
+                      'event.time':{'type':'keyword','copy_to':'@timestamp'}}}}""");
+            List<String> sources = List.of(
+                    "{'event':{'time':'noon'}}",
+                    "{'event.time':['noon']}",
+                    "{'job':[{'started_at':'noon'}]}",
+                    "{'@timestamp':1799143200000}");
+            rest.indexDocuments("logs", sources);
+            Map<String, Long> expected = fetchTimestamps("node-1");
+
+            waitForNextMillisecond();
+            for (int id = 0; id < sources.size(); id++) {
+                rest.sendRequest("POST /logs/_update/" + id + "?refresh=true {'doc':{'seen':true}}");
+            }
+            assertTimestamps(expected);
+
+            rest.sendRequest("PUT /_snapshot/backup/first?wait_for_completion=true");
+            rest.sendRequest("DELETE /logs");
+            rest.sendRequest("POST /_snapshot/backup/first/_restore?wait_for_completion=true");
+            rest.sendRequest("POST /logs/_refresh");
+            assertTimestamps(expected);
+            assertThat(expected).containsEntry("3 ", 1_799_143_200_000_000_000L);
+
+            rest.sendRequest("POST /logs/_update/0?refresh=true {'doc':{'event':{'time':'later'}}}");
+            assertThat(fetchTimestamps("node-1").get("0 ")).isGreaterThan(expected.get("0 "));
+        }
+    }
+
     private static long waitForNextMillisecond() {
         long millis = System.currentTimeMillis() + 1;
         Polling.waitUntil("the clock has advanced", () -> System.currentTimeMillis() >= millis);
@@ -100,7 +138,7 @@ class EstimatedTimestampIT {
         }
     }
 
-    /** Returns epoch milliseconds by id and routing. */
+    /** Returns the sort values by id and routing. */
     private Map<String, Long> fetchTimestamps(String nodeName) {
         JsonNode response = rest.sendRequest(
                 "POST /logs/_search?preference=_only_nodes:" + nodeName + " {'size':1000,'sort':'@timestamp'}");

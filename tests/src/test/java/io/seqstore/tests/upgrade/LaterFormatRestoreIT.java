@@ -1,5 +1,6 @@
 package io.seqstore.tests.upgrade;
 
+import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.Files.readAllBytes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.util.Files;
@@ -31,6 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Tag("external")
 class LaterFormatRestoreIT {
     private static final String REGISTRATION = "PUT /_snapshot/backups {'type':'fs','settings':{'location':'backups'}}";
+    private static final String INCOMPLETE_TIMESTAMP = "{'@timestamp':'Jan  5 10:00:00'}";
     private static final int DOCUMENT_COUNT = 10_000;
 
     @ParameterizedTest
@@ -115,6 +118,95 @@ class LaterFormatRestoreIT {
             IntStream.range(0, 20)
                     .forEach(id -> earlier.checkResponse("GET /logs/_doc/" + id, 200, "{'_source':{'a':1}}"));
         }
+    }
+
+    /** Release 0.4.0 neither estimates timestamps nor reads the inherited write times that an update leaves in an archive. */
+    @Test
+    void searchesRestoredAndMountedIndicesWithEstimates(@TempDir Path repositoryRoot) throws Exception {
+        String archiveName = storeIndexWithEstimates(repositoryRoot);
+        try (TestCluster cluster = TestCluster.builder(3)
+                .withClassPath(ReleaseBuild.getClassPath("0.4.0"))
+                .withSetting("path.repo", repositoryRoot.toString())
+                .start()) {
+            upgradeNodes(cluster, "node-3");
+            RestChecker earlier = new RestChecker(cluster.getClient("node-1"));
+            RestChecker upgraded = new RestChecker(cluster.getClient("node-3"));
+            earlier.sendRequest(REGISTRATION);
+            earlier.sendRequest(
+                    "POST /_snapshot/backups/empty/_restore?wait_for_completion=true {'index_settings':{'index.number_of_replicas':2}}");
+            cluster.waitForGreen();
+            earlier.sendRequest("PUT /empty/_doc/before?refresh=true " + INCOMPLETE_TIMESTAMP);
+            assertThat(countOnEachCopy(cluster, earlier)).containsOnly(0L);
+
+            for (RestChecker coordinator : List.of(earlier, upgraded)) {
+                String name = coordinator.equals(earlier) ? "mounted-earlier" : "mounted-upgraded";
+                coordinator.sendRequest("POST /_snapshot/backups/" + archiveName
+                        + "/_mount?wait_for_completion=true {'index':'logs','renamed_index':'" + name + "'}");
+                Polling.retryUntilSuccess(
+                        "node-3 has " + name, () -> upgraded.sendRequest("GET /" + name + "/_settings"));
+                upgraded.checkResponse(
+                        "GET /" + name + "/_search?size=60&allow_partial_search_results=false",
+                        200,
+                        "{'hits':{'total':{'value':60}}}");
+            }
+            int status = earlier.exchangeRequest("GET /mounted-upgraded/_search?size=60&preference=_only_nodes:node-1")
+                    .status();
+            assertThat(status).isIn(200, 503);
+            expectFailure("sixth-3", () -> assertThat(status).isEqualTo(200));
+
+            upgradeNodes(cluster, "node-1", "node-2");
+            upgraded.sendRequest("PUT /_cluster/feature_level/4");
+            upgraded.sendRequest("PUT /empty/_doc/after?refresh=true " + INCOMPLETE_TIMESTAMP);
+            assertThat(countOnEachCopy(cluster, upgraded)).containsOnly(0L);
+        }
+    }
+
+    /** Takes the snapshot {@code empty} of an index of that name, and returns the name of the archive of {@code logs}. */
+    private static String storeIndexWithEstimates(Path repositoryRoot) throws Exception {
+        try (TestCluster source = TestCluster.builder(1)
+                .withSetting("path.repo", repositoryRoot.toString())
+                .withSetting("indices.lifecycle.poll_interval", "200ms")
+                .start()) {
+            RestChecker rest = new RestChecker(source.getClient());
+            rest.sendRequest(REGISTRATION);
+            rest.sendRequest(
+                    "PUT /empty {'settings':{'number_of_shards':1},'mappings':{'properties':{'@timestamp':{'type':'date'}}}}");
+            rest.sendRequest("PUT /_snapshot/backups/empty?wait_for_completion=true");
+            rest.sendRequest("PUT /logs {'settings':{'number_of_shards':8,'number_of_replicas':0}}");
+            for (String action : List.of("index", "update")) {
+                String body = action.equals("index") ? INCOMPLETE_TIMESTAMP : "{'doc':{'seen':true}}";
+                String lines = IntStream.range(0, 60)
+                        .mapToObj(id -> "{'" + action + "':{'_id':'" + id + "'}}\n" + body + "\n")
+                        .collect(Collectors.joining());
+                rest.checkResponse("POST /logs/_bulk " + lines, 200, "{'errors':false}");
+            }
+            rest.sendRequest(
+                    "PUT /_ilm/policy/archive {'policy':{'phases':{'frozen':{'actions':{'searchable_snapshot':{'snapshot_repository':'backups'}}}}}}");
+            rest.sendRequest("PUT /logs/_settings {'index.lifecycle.name':'archive'}");
+            Supplier<String> archiveName = () -> rest.sendRequest("GET /logs/_settings?flat_settings=true")
+                    .findPath("index.store.snapshot.snapshot_name")
+                    .asText();
+            Polling.waitUntil("the index is archived", () -> !archiveName.get().isEmpty());
+            return archiveName.get();
+        }
+    }
+
+    private static void upgradeNodes(TestCluster cluster, String... nodeNames) throws Exception {
+        cluster.stopNodes(nodeNames);
+        ReleaseBuild.selectThisBuild(cluster, nodeNames);
+        cluster.startNodes(nodeNames);
+        cluster.waitForGreen();
+    }
+
+    private static List<Long> countOnEachCopy(TestCluster cluster, RestChecker rest) {
+        return cluster.getDataNodeNames().stream()
+                .map(name -> Polling.retryUntilSuccess(
+                                "the copy on " + name + " is searchable",
+                                () -> rest.sendRequest("POST /empty/_count?preference=_only_nodes:" + name
+                                        + " {'query':{'range':{'@timestamp':{'gte':'2020'}}}}"))
+                        .required("count")
+                        .asLong())
+                .toList();
     }
 
     private static boolean containsBatchWithParity(Path repositoryRoot) throws IOException {

@@ -1,13 +1,18 @@
 package io.seqstore.node.catalog.lifecycle;
 
 import io.seqstore.common.PeriodicTasks;
+import io.seqstore.common.Release;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.controller.state.Command;
 import io.seqstore.node.catalog.transaction.CommitGuard;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.IntSupplier;
@@ -34,8 +39,23 @@ public final class Finalizer implements AutoCloseable {
     /** Blocks, and returns metadata that has the level. */
     public ClusterMetadata finalizeLevel(int level, CommitGuard guard) {
         metadataAccess.commitChanges(metadata -> PolicyUpgrade.planChanges(metadata, level));
+        metadataAccess.commitChanges(metadata -> planEstimateRemoval(metadata, level));
         return guard.executeCommand(controller, new Command.FinalizeFeatureLevel(level))
                 .join();
+    }
+
+    /** An index that release 0.4.0 restored has the key for estimates, but its segments have none, and a rebuild must agree with them. */
+    private static List<MetadataChange> planEstimateRemoval(ClusterMetadata metadata, int level) {
+        if (level < Release.FEATURE_LEVEL_0_5_0 || FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_5_0)) {
+            return List.of();
+        }
+        FeatureLevels.requireFinalizable(metadata, level);
+        return metadata.getIndices().stream()
+                .filter(index ->
+                        index.settings().hasEstimatesKey() && index.settings().getArchive() == null)
+                .<MetadataChange>map(index -> new MetadataChange.UpdateSettings(
+                        index.indexId(), Map.of(), List.of(IndexSettings.ESTIMATES_TIMESTAMPS_KEY)))
+                .toList();
     }
 
     /** This node cannot roll back, and keeps writing files that the nodes with a lower level refuse. */

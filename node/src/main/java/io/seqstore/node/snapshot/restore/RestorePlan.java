@@ -8,6 +8,7 @@ import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
@@ -337,10 +338,6 @@ public record RestorePlan(
         // The index id in this setting can belong to an unrelated index of this cluster.
         settings.remove(IndexSettings.ROLLOVER_SOURCE_ID_KEY);
         settings.putAll(planner.createDateSettings(LifecyclePolicy.START_DATE));
-        if (!FeatureLevels.hasLevel(planner.getMetadata(), Release.FEATURE_LEVEL_0_5_0)) {
-            // The copies of an earlier release would disagree.
-            settings.remove(IndexSettings.ESTIMATES_TIMESTAMPS_KEY);
-        }
         DataStreamLifecycle.SETTING_KEYS.forEach(settings::remove);
         // The policy would otherwise delete the restored index at once.
         OriginationDate.SETTING_KEYS.forEach(settings::remove);
@@ -371,6 +368,11 @@ public record RestorePlan(
         if (mount != null) {
             prepareMount(planner, mount, targetName);
             mount.applySettings(snapshot, index, settings);
+        }
+        if (!FeatureLevels.hasLevel(planner.getMetadata(), Release.FEATURE_LEVEL_0_5_0)
+                && !settings.containsKey(IndexArchive.SETTING_KEY)) {
+            // The copies of an earlier release would disagree. In an archive, the key selects the serving nodes.
+            settings.remove(IndexSettings.ESTIMATES_TIMESTAMPS_KEY);
         }
         planner.addChange(
                 new MetadataChange.RequireEntry(IndexGroup.ENTRIES.getKind(), targetName, MetadataEntry.ABSENT));

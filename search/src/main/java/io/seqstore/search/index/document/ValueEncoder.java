@@ -151,7 +151,7 @@ public final class ValueEncoder {
      */
     boolean encodeEstimate(JsonScalar value, Instant writeTime) {
         String text = value.getText();
-        Instant estimate = field.dateFormat().estimateTime(text, writeTime);
+        Instant estimate = field.dateFormat().estimateTime(text, writeTime, time -> holdsSecond(time.getEpochSecond()));
         if (!encodeInstant(estimate.getEpochSecond(), estimate.getNano())) {
             encodeInstant(writeTime.getEpochSecond(), writeTime.getNano());
             return false;

@@ -16,6 +16,6 @@ Seeds 1 to 4 ran with 1,200 requests or more. The other differences come from sh
 
 | Release | Its shards |
 |---|---|
-| 0.3.0 | Truncate or omit the values of a field's later type. The test leaves out those two fields. |
+| 0.3.0 | Truncate or omit the values of a field's later type, which a query of all fields also sees. The test leaves out those two fields. |
 | 0.3.0 | Return a dynamic decimal with 32 bits in `docvalue_fields`, beside 64 bits from the others, and send no warnings. |
 | 0.4.0 | Sort the largest or smallest `long` as null in ES\|QL, and so apart from the same value of an upgraded shard. Imitating that would confuse it with null on every shard. |

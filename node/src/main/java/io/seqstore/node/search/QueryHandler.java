@@ -216,7 +216,8 @@ final class QueryHandler {
             MappedFields catalog = MappedFieldsReader.getCatalog(current, index);
             List<TimeBounds> ranges = filter.resolveRanges(catalog);
             if (archive.shards().stream()
-                    .anyMatch(shard -> ranges.stream().allMatch(range -> range.overlaps(shard.timeBounds())))) {
+                            .anyMatch(shard -> ranges.stream().allMatch(range -> range.overlaps(shard.timeBounds())))
+                    || FlattenedKeyUse.dependsOnKeys(body, catalog)) {
                 return null;
             }
             task.checkActive();

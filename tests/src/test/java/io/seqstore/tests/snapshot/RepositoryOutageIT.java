@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -139,6 +140,55 @@ class RepositoryOutageIT {
             assertThat(searches.stream().map(rest::sendRequest)).containsExactlyElementsOf(expectedResponses);
             rest.checkStatus(request.formatted("lines-*", "2020-01-01", ""), 503);
         }
+    }
+
+    /** Only the segments record which keys a flattened field has. */
+    @Test
+    void aggregatesAFlattenedKeyOutsideTheTimeRangeOfAnArchive(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withSetting("indices.lifecycle.poll_interval", "200ms")
+                .withSetting("path.repo", directory.toString())
+                .start()) {
+            RestChecker rest = new RestChecker(cluster.getClient());
+            rest.sendRequest(REGISTRATION);
+            rest.sendRequest(
+                    "PUT /old {'mappings':{'properties':{'@timestamp':{'type':'date'},'labels':{'type':'flattened'}}}}");
+            rest.indexDocuments("old", List.of("{'@timestamp':'2020-01-01T00:00:00Z','labels':{'present':'x'}}"));
+            List<String> stringAggregations = List.of(
+                    "'terms':{'field':'#'}",
+                    "'terms':{'field':'#','missing':'0','min_doc_count':1}",
+                    "'cardinality':{'field':'#'}",
+                    "'value_count':{'field':'#'}");
+            List<String> typedAggregations = List.of(
+                    "'terms':{'field':'#','missing':0}",
+                    "'max':{'field':'#'}",
+                    "'terms':{'field':'#'},'aggs':{'inner':{'histogram':{'field':'#','interval':1}}}");
+            List<String> expectedStrings = aggregateKeys(rest, stringAggregations);
+            List<String> expectedTyped = aggregateKeys(rest, typedAggregations);
+
+            startArchiving(rest, "old", "backups");
+            Polling.waitUntil("the index is archived", () -> isArchived(rest, "old"));
+            assertThat(aggregateKeys(rest, typedAggregations)).isEqualTo(expectedTyped);
+
+            cluster.stopNodes("node-1");
+            Files.move(directory.resolve("backups"), directory.resolve("unmounted"));
+            cluster.startAllNodes();
+            Polling.retryUntilSuccess(
+                    "a search skips the archive",
+                    () -> rest.sendRequest("POST /old/_search {'query':{'range':{'@timestamp':{'gte':'now-1d'}}}}"));
+            assertThat(aggregateKeys(rest, stringAggregations)).isEqualTo(expectedStrings);
+        }
+    }
+
+    /** Returns the status and the result of each aggregation, on a key that the index has and on one that it lacks. */
+    private static List<String> aggregateKeys(RestChecker rest, List<String> aggregations) {
+        return aggregations.stream()
+                .flatMap(body -> Stream.of(body.replace("#", "labels.present"), body.replace("#", "labels.absent")))
+                .map(body -> rest.exchangeRequest(
+                        "POST /old/_search?typed_keys=true {'query':{'range':{'@timestamp':{'gte':'now-1d'}}},'aggs':{'a':{"
+                                + body + "}}}"))
+                .map(response -> response.status() + " " + response.getJson().path("aggregations"))
+                .toList();
     }
 
     /** Each rollover needs its own lifecycle check, so the later ones follow the start of the steps that hang. */

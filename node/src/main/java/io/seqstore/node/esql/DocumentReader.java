@@ -148,21 +148,18 @@ final class DocumentReader {
             return _ -> (_, page) -> StoredValueReader.selectCells(name, type, page);
         }
         SearchField stored = type == DataType.UNSUPPORTED || name.equals(Field.INDEX) ? null : findField(name);
-        if (stored == null || (stored.isFlattenedKey() && !type.isString())) {
+        if (stored == null) {
             Object cell = name.equals(Field.INDEX) ? context.getIndex().name() : null;
             return _ -> (_, page) -> CellBlock.ofConstant(type, cell, page);
+        }
+        if (!type.isString() && stored.isFlattenedKey()) {
+            return createConvertedKeyOpener(field, stored);
         }
         if (!type.isString() && stored.isUntyped()) {
             // A field past the limit of this index has no doc values.
             sources.addField(name, stored);
-            return _ -> (_, page) -> {
-                CellBlock texts = StoredValueReader.selectCells(name, DataType.KEYWORD, page);
-                return FieldConversions.convertBlock(
-                        field,
-                        texts,
-                        evaluation,
-                        index -> FieldConversions.parseSourceText((String) texts.getValue(index), type));
-            };
+            return _ -> (_, page) -> FieldConversions.parseTexts(
+                    field, StoredValueReader.selectCells(name, DataType.KEYWORD, page), evaluation);
         }
         if (!type.isString() || MappedFields.isMetadataName(name)) {
             return createColumnOpener(field, name);
@@ -179,6 +176,19 @@ final class DocumentReader {
             return isSparse
                     ? (_, page) -> StoredValueReader.selectCells(name, type, page)
                     : (documents, page) -> sources.readField(field, opened, documents, page);
+        };
+    }
+
+    /** The column has the type of another field with the name of the flattened {@code key}. */
+    private SegmentOpener createConvertedKeyOpener(Field field, SearchField key) {
+        if (!context.getView().getFields().hasFlattenedKey(key.getName())) {
+            return _ -> (_, page) -> CellBlock.ofConstant(field.type(), null, page);
+        }
+        SegmentOpener keywordOpener = createOpener(field.toUnindexed(DataType.KEYWORD));
+        return opened -> {
+            BlockReader keywords = keywordOpener.openSegment(opened);
+            return (documents, page) ->
+                    FieldConversions.parseTexts(field, keywords.readBlock(documents, page), evaluation);
         };
     }
 

@@ -40,14 +40,7 @@ record Field(String name, DataType type, String problem, String indexedName, int
 
     /** A flattened field resolves every {@code key}, whether or not a document has it, so it must not change the type. */
     Field mergeFlattenedKey(Field key) {
-        return type.isString() || type == DataType.UNSUPPORTED
-                ? merge(key)
-                : new Field(
-                        name,
-                        type,
-                        problem.isEmpty() ? "can also be a key of a flattened field, whose values are null" : problem,
-                        "",
-                        0);
+        return type.isString() || type == DataType.UNSUPPORTED ? merge(key) : toUnindexed(type);
     }
 
     /** Returns null if the index lacks the field. */

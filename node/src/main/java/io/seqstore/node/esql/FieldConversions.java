@@ -47,8 +47,13 @@ final class FieldConversions {
         return Casts.convertNumber(integer.toDecimal(), DataType.UNSIGNED_LONG);
     }
 
+    static CellBlock parseTexts(Field field, CellBlock texts, Evaluation evaluation) {
+        return convertBlock(
+                field, texts, evaluation, index -> parseSourceText((String) texts.getValue(index), field.type()));
+    }
+
     /** Parses a value of a source. Unlike a conversion function, it does not round an integer or take any text for false. */
-    static Object parseSourceText(String text, DataType type) {
+    private static Object parseSourceText(String text, DataType type) {
         if (type == DataType.BOOLEAN) {
             return Quantities.parseBoolean(text);
         }

@@ -58,15 +58,16 @@ class KnownSearchBugsIT extends SharedNode {
     }
 
     @Test
-    void returnsTheKeyOfAMapBesideANumberOfItsNameInEsql() {
-        createIndex("sizes-map", "{'properties':{'http':{'type':'flattened'}}}", "{'http':{'size':5}}");
-        createIndex("sizes-number", "{}", "{'http':{'size':7}}");
-        String commands = " METADATA _index | SORT _index | KEEP http.size";
-        assertThat(fetchFirstValue("FROM sizes-map" + commands).asText()).isEqualTo("5");
+    void listsTheTypeOfAKeyThatHasTheShortNameOfAnotherField() {
+        rest.sendRequest("PUT /_index_template/ports {'index_patterns':['ports'],'composed_of':['otel@mappings']}");
+        rest.indexDocuments(
+                "ports", List.of("{'resource':{'attributes':{'host':{'port':'http'}}},'attributes':{'host.port':80}}"));
+        rest.checkResponse("GET /ports/_count?q=host.port:http", 200, "{'count':1}");
 
-        JsonNode size = fetchFirstValue("FROM sizes-*" + commands);
+        JsonNode types =
+                rest.sendRequest("GET /ports/_field_caps?fields=host.port").requiredAt("/fields/host.port");
 
-        expectFailure("hidden-key", () -> assertThat(size.asText()).isEqualTo("5"));
+        expectFailure("hidden-key", () -> assertThat(types.has("keyword")).isTrue());
     }
 
     private JsonNode fetchFirstValue(String query) {

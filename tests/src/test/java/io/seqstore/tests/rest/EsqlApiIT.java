@@ -186,6 +186,34 @@ class EsqlApiIT extends SharedCluster {
     }
 
     @Test
+    void convertsAFlattenedKeyToTheTypeOfItsColumn() {
+        createIndex("keys-map", "{'mappings':{'properties':{'http':{'type':'flattened'}}}}");
+        createIndex("keys-typed", """
+                {'mappings':{'properties':{'http.size':{'type':'long'},'http.load':{'type':'double'},'http.ok':{'type':'boolean'},
+                 'http.time':{'type':'date'},'http.peer':{'type':'ip'},'http.absent':{'type':'long'}}}}""");
+        addDocuments("keys-typed", "{'n':0,'http':{'size':7,'absent':1}}");
+        addDocuments(
+                "keys-map",
+                "{'n':1,'http':{'size':[10,5],'load':1.5,'ok':true,'time':'2027-01-05T10:00:00Z','peer':'10.0.0.1'}}",
+                "{'n':2,'http':{'size':'x','load':'','ok':'x','time':'x','peer':'x'}}",
+                "{'n':3,'http':{'size':'1e999999999','load':'NaN'}}");
+
+        for (int round = 0; round < 2; round++) {
+            assertRows(
+                    "FROM keys-* | SORT n | KEEP http.size, http.load, http.ok, http.time, http.peer, http.absent",
+                    "[[7,null,null,null,null,1],[[5,10],1.5,true,'2027-01-05T10:00:00.000Z','10.0.0.1',null],"
+                            + "[null,null,null,null,null,null],[null,null,null,null,null,null]]");
+            assertRows("FROM keys-* | WHERE http.load > 1 | STATS SUM(http.size)", "[[15]]");
+            assertRows("FROM keys-* | STATS COUNT(*) BY http.size | SORT http.size", "[[1,5],[1,7],[1,10],[2,null]]");
+            assertThat(getWarning("FROM keys-* | STATS MAX(http.size) | LIMIT 9"))
+                    .contains("do not fit");
+            assertThat(getWarning("FROM keys-* | STATS MAX(http.absent) | LIMIT 9"))
+                    .isEmpty();
+            first.client().post("/keys-*/_flush").requireSuccess();
+        }
+    }
+
+    @Test
     void keepsSignedAndUnsignedIntegersExactOrWarns() {
         addDocuments(
                 "spans-1", "{'id':1234567890123456789}", "{'id':1234567890123456790}", "{'id':9223372036854775808}");

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongObjectHashMap;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.seqstore.search.aggregation.DistinctCounter;
+import io.seqstore.search.value.TermHashes;
 import io.seqstore.search.value.ValueColumn;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /** The terms of one column in one segment, decoded on first use. Valid while that segment is open. Not thread-safe. */
 final class TermDictionary {
@@ -23,10 +25,7 @@ final class TermDictionary {
     private final Evaluation evaluation;
     private final LongObjectHashMap<String> termsByOrdinal = new LongObjectHashMap<>();
     private final Map<DistinctCounter, FixedBitSet> ordinalsByCounter = new HashMap<>();
-
-    /** 0 stands for a hash that is not computed yet. */
-    private long[] hashesByOrdinal = new long[0];
-
+    private @Nullable TermHashes hashes;
     private long termBytes;
     private long reservedBytes;
 
@@ -70,14 +69,15 @@ final class TermDictionary {
     }
 
     long getHash(int ordinal) {
-        if (hashesByOrdinal.length == 0) {
+        if (hashes == null) {
             reserveBytes((long) Long.BYTES * getOrdinalCount());
-            hashesByOrdinal = new long[getOrdinalCount()];
+            hashes = new TermHashes(getOrdinalCount(), next -> hashTerm(readTerm(next)));
         }
-        if (hashesByOrdinal[ordinal] == 0) {
-            hashesByOrdinal[ordinal] = hashTerm(readTerm(ordinal));
+        try {
+            return hashes.getHash(ordinal);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        return hashesByOrdinal[ordinal];
     }
 
     FixedBitSet createOrdinalSet() {
@@ -103,7 +103,7 @@ final class TermDictionary {
             evaluation.reserveRetainedBytes(counter.getHeapBytes() - previousBytes);
         }
         termsByOrdinal.release();
-        hashesByOrdinal = new long[0];
+        hashes = null;
         reserveBytes(-reservedBytes);
     }
 }

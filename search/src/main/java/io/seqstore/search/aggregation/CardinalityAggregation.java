@@ -7,6 +7,7 @@ import io.seqstore.search.json.JsonFields;
 import io.seqstore.search.query.SegmentMatches;
 import io.seqstore.search.task.SearchTask;
 import io.seqstore.search.value.FieldTypes;
+import io.seqstore.search.value.TermHashes;
 import io.seqstore.search.value.TypedValue;
 import io.seqstore.search.value.ValueColumn;
 import io.seqstore.search.value.ValueSource;
@@ -36,14 +37,13 @@ final class CardinalityAggregation implements Aggregation {
         ValueType type = source.getType();
         boolean hasSignedType = hasSignedType(source, context.getShard().getFieldTypes());
         return new MetricAggregator<Result>(context, topLevel, ValueColumn.ofExactValues(source), Result::new) {
-            // 0 stands for a hash that is not computed yet.
-            private long[] hashesByOrdinal = new long[0];
+            private TermHashes hashes = new TermHashes(0, this::hashOrdinal);
 
             @Override
             public void startSegment(LeafReaderContext segment) throws IOException {
                 super.startSegment(segment);
-                context.reserveBytes((long) Long.BYTES * (column.getOrdinalCount() - hashesByOrdinal.length));
-                hashesByOrdinal = new long[column.getOrdinalCount()];
+                context.reserveBytes((long) Long.BYTES * (column.getOrdinalCount() - hashes.getOrdinalCount()));
+                hashes = new TermHashes(column.getOrdinalCount(), this::hashOrdinal);
             }
 
             // Terms are much cheaper to read in order than at random.
@@ -75,18 +75,15 @@ final class CardinalityAggregation implements Aggregation {
                         result.addHash(hashNumber(number.type(), number.number(), hasSignedType));
                     } else {
                         result.addHash(
-                                type.isBinary() ? hashOrdinal((int) value) : hashNumber(type, value, hasSignedType));
+                                type.isBinary() ? hashes.getHash((int) value) : hashNumber(type, value, hasSignedType));
                     }
                 }
                 context.reserveBytes(result.getHeapBytes() - previousBytes);
             }
 
             private long hashOrdinal(int ordinal) throws IOException {
-                if (hashesByOrdinal[ordinal] == 0) {
-                    BytesRef bytes = column.lookUpOrdinal(ordinal);
-                    hashesByOrdinal[ordinal] = HASHER.hashBytesToLong(bytes.bytes, bytes.offset, bytes.length);
-                }
-                return hashesByOrdinal[ordinal];
+                BytesRef bytes = column.lookUpOrdinal(ordinal);
+                return HASHER.hashBytesToLong(bytes.bytes, bytes.offset, bytes.length);
             }
         };
     }

@@ -10,7 +10,9 @@ import io.seqstore.common.column.SourceAssembler;
 import io.seqstore.common.column.SourceDigest;
 import io.seqstore.common.column.SplitSources;
 import java.util.Arrays;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,8 +22,21 @@ import org.slf4j.LoggerFactory;
  * and compared with its sources. Not thread-safe.
  */
 class ColumnBlocksBuilder implements SourceAppender {
-    /** The sources that are split together. Those that validation has split are one block whatever their size. */
+    /** The sources that are split together. Those that validation has split are one block unless they are dense. */
     static final int MAX_SPLIT_BYTES = 3 << 19;
+
+    /** A heap below 1 GiB gets smaller blocks. */
+    static final int HEAP_MEBIBYTES = (int) Math.min(Runtime.getRuntime().maxMemory() >> 20, 1024);
+
+    /** Bounds the heap of the threads that encode or decode a sealed or dense block. */
+    static final int MAX_VALUE_COUNT = HEAP_MEBIBYTES << 10;
+
+    /** The values of dense sources that all threads may encode at a time: 1/8 of the heap at 40 bytes each. Never awaited. */
+    static final Semaphore DENSE_VALUE_PERMITS =
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 320, 1, Integer.MAX_VALUE));
+
+    /** Sources with fewer bytes per value, such as lists of digits, are dense: their columns take up to 20 times their size. */
+    private static final int MIN_BYTES_PER_VALUE = 8;
 
     private static final Logger LOG = LoggerFactory.getLogger(ColumnBlocksBuilder.class);
     private static final ScratchPool<PageBuffers> PAGE_BUFFERS =
@@ -79,7 +94,7 @@ class ColumnBlocksBuilder implements SourceAppender {
         return sourceCount - block.sourceCount();
     }
 
-    /** Adds sources that the caller has split, of which none exceeds {@link SplitSources#MAX_SOURCE_BYTES}, as one block. */
+    /** Adds sources that the caller has split, of which none exceeds {@link SplitSources#MAX_SOURCE_BYTES}. */
     final void addSplitSources(SplitSources sources) {
         closeSplitter();
         appendSplitSources(sources);
@@ -115,6 +130,37 @@ class ColumnBlocksBuilder implements SourceAppender {
     }
 
     protected void appendSplitSources(SplitSources sources) {
+        if ((long) MIN_BYTES_PER_VALUE * sources.countValues() <= sources.getSourceBytes()) {
+            appendColumns(sources);
+            return;
+        }
+        for (int start = 0, end = 0; start < sources.getRowCount(); start = end) {
+            int valueCount = 0;
+            do {
+                valueCount += sources.getValueCount(end++);
+            } while (end < sources.getRowCount() && valueCount + sources.getValueCount(end) <= MAX_VALUE_COUNT);
+            appendDenseSources(
+                    end - start == sources.getRowCount()
+                            ? sources
+                            : sources.selectRows(IntStream.range(start, end).toArray()),
+                    valueCount);
+        }
+    }
+
+    /** Without free memory the sources stay rows, which sealing converts. */
+    private void appendDenseSources(SplitSources sources, int valueCount) {
+        if (!DENSE_VALUE_PERMITS.tryAcquire(valueCount)) {
+            appendRows(sources);
+            return;
+        }
+        try {
+            appendColumns(sources);
+        } finally {
+            DENSE_VALUE_PERMITS.release(valueCount);
+        }
+    }
+
+    private void appendColumns(SplitSources sources) {
         Block block = fitsColumns(sources) ? tryEncodeBlock(sources) : null;
         if (block == null) {
             appendRows(sources);

@@ -25,10 +25,6 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
     /** Assembling a few rows decodes a page of each column. */
     private static final int DECODED_ROWS_PER_SEEK = 256;
 
-    /** A heap below 1 GiB gets smaller blocks. See {@link #estimateHeapBytes}. */
-    private static final int HEAP_MEBIBYTES =
-            (int) Math.min(Runtime.getRuntime().maxMemory() >> 20, 1024);
-
     /** At least one variable per 5 bytes of a full block's text. Denser text compresses less (journal/columns-2-sealing-lists-of-numbers.md). */
     static final int MAX_TEMPLATE_STEP_COUNT =
             (int) Math.min(Runtime.getRuntime().maxMemory() / 640, 1 << 21);
@@ -65,7 +61,7 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
         static final Size ZERO = new Size(0, 0, 0, 0);
 
         static final Size LIMIT =
-                new Size(ColumnBlock.MAX_ROW_COUNT, 40 << 20, (long) HEAP_MEBIBYTES << 10, (7L * HEAP_MEBIBYTES) << 10);
+                new Size(ColumnBlock.MAX_ROW_COUNT, 40 << 20, MAX_VALUE_COUNT, (7L * HEAP_MEBIBYTES) << 10);
 
         static Size measureTable(ColumnTable table, int sourceBytes) {
             long valueCount =

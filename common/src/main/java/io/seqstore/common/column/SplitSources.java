@@ -63,6 +63,18 @@ public final class SplitSources {
         return rows[ROW_INTS * row + SOURCE_END] - rows[ROW_INTS * row + SOURCE_START];
     }
 
+    public int getValueCount(int row) {
+        return schema.skeletons[rows[ROW_INTS * row + SKELETON]].length - 1;
+    }
+
+    public int countValues() {
+        int valueCount = 0;
+        for (int row = 0; row < getRowCount(); row++) {
+            valueCount += getValueCount(row);
+        }
+        return valueCount;
+    }
+
     /** Returns false if, in a block of {@code blockBytes}, the distinct fields would cost more than compressing rows does. */
     public boolean hasRepeatedFields(long blockBytes) {
         return hasRepeatedFields(schema.fragmentColumns.length, blockBytes);

@@ -194,6 +194,7 @@ public final class Server implements AutoCloseable {
         node.getController().addListener((metadata, delta) -> {
             if (NodeSecurity.changesCredentials(delta)) {
                 router.getBackgroundTasks().releaseRevokedTasks(metadata);
+                NodeSecurity.listDeletedOwners(delta).forEach(node.getSearchService()::closeViewsOfOwner);
             }
         });
         new CatEndpoints(node, catalog, health, nodeStatistics).register(router);

@@ -37,6 +37,7 @@ public final class Scrolls {
 
     private static final class Scroll {
         final DistributedSearch search;
+        final String owner;
         final SearchContexts.Reservation reservation;
 
         final AtomicBoolean inUse = new AtomicBoolean();
@@ -47,7 +48,8 @@ public final class Scrolls {
         volatile Duration keepAlive;
         volatile long lastUseNanos = System.nanoTime();
 
-        Scroll(DistributedSearch search, SearchContexts.Reservation reservation, Duration keepAlive) {
+        Scroll(DistributedSearch search, String owner, SearchContexts.Reservation reservation, Duration keepAlive) {
+            this.owner = owner;
             this.search = search;
             this.reservation = reservation;
             this.keepAlive = keepAlive;
@@ -100,7 +102,7 @@ public final class Scrolls {
     String registerScroll(DistributedSearch search, Duration keepAlive, String owner, long heapBytes) {
         SearchContexts.Reservation reservation = contexts.reserveRetention(quota, owner, heapBytes);
         String key = UUID.randomUUID().toString();
-        scrolls.put(key, new Scroll(search, reservation, keepAlive));
+        scrolls.put(key, new Scroll(search, owner, reservation, keepAlive));
         return new ScrollId(1, key, peers.getLocalNodeName()).toString();
     }
 
@@ -244,6 +246,14 @@ public final class Scrolls {
             scroll.closeUnlessInUse();
         }
         return scroll != null;
+    }
+
+    void removeScrollsOfOwner(String owner) {
+        scrolls.forEach((key, scroll) -> {
+            if (scroll.owner.equals(owner)) {
+                removeScroll(key);
+            }
+        });
     }
 
     void removeExpiredScrolls() {

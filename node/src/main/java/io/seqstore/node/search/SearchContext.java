@@ -28,6 +28,9 @@ final class SearchContext {
     /** Whether the context outlives its request. */
     volatile boolean isRetained;
 
+    /** Who is charged for a context that outlives its request. */
+    volatile String owner = SearchRequest.NO_OWNER;
+
     volatile boolean isPointInTime;
 
     /** When the latest query arrived. Its fetch is queued as of this time, because the views stay open until then. */

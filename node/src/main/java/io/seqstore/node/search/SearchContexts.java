@@ -161,10 +161,12 @@ final class SearchContexts {
     }
 
     void retainAsScroll(SearchContext context, String owner) {
+        context.owner = owner;
         context.retainViews(views -> reserveViews(scrollQuota, owner, views));
     }
 
     void retainAsPointInTime(SearchContext context, Duration keepAlive, String owner) {
+        context.owner = owner;
         context.retainViews(views -> reserveViews(pointInTimeQuota, owner, views));
         context.isPointInTime = true;
         context.setKeepAlive(keepAlive);
@@ -255,6 +257,10 @@ final class SearchContexts {
                 .flatMap(context -> context.viewsByShardIndex.values().stream())
                 .filter(view -> deletedIndexIds.contains(view.index().indexId()))
                 .forEach(view -> view.history().close());
+    }
+
+    void removeContextsOfOwner(String owner) {
+        removeContexts(context -> context.owner.equals(owner));
     }
 
     void removeAllContexts() {

@@ -180,6 +180,12 @@ public final class SearchService implements AutoCloseable {
         }
     }
 
+    /** Closes this node's part of the scrolls and points in time that are charged to {@code owner}. */
+    public void closeViewsOfOwner(String owner) {
+        scrolls.removeScrollsOfOwner(owner);
+        contexts.removeContextsOfOwner(owner);
+    }
+
     /** Returns the task of one request, which the caller closes after it has rendered the response. */
     public SearchTask createTask() {
         return contexts.createTask(maxDuration);

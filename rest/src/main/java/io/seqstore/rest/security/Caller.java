@@ -94,12 +94,16 @@ record Caller(
 
     @Override
     public String describeCaller() {
-        return apiKeyId == null ? "user [" + name + "]" : "API key [" + apiKeyId + "]";
+        return apiKeyId == null ? describeUser(name) : "API key [" + apiKeyId + "]";
     }
 
     @Override
     public String describeQuotaOwner() {
-        return tenant == null ? describeCaller() : "user [" + tenant.name + "]";
+        return tenant == null ? describeCaller() : describeUser(tenant.name);
+    }
+
+    static String describeUser(String userName) {
+        return "user [" + userName + "]";
     }
 
     @Override

@@ -64,6 +64,14 @@ public final class NodeSecurity {
                 .anyMatch(key -> SecurityEntries.KINDS.contains(key.kind()));
     }
 
+    /** Returns the quota owners of the users that {@code delta} deletes. A deleted key is omitted, because its scrolls survive a rotation. */
+    public static List<String> listDeletedOwners(MetadataDelta delta) {
+        return delta.deletedEntries().stream()
+                .filter(key -> key.kind().equals(SecurityEntries.USERS.getKind()))
+                .map(key -> Caller.describeUser(key.name()))
+                .toList();
+    }
+
     public boolean isEnabled() {
         return directory != null;
     }

@@ -35,25 +35,6 @@ class KnownAccessBugsIT {
     }
 
     @Test
-    void closesThePointInTimeOfADeletedUser(@TempDir Path directory) throws Exception {
-        try (SecuredNode node = SecuredNode.start(TestCluster.builder(1), directory)) {
-            RestChecker admin = node.admin();
-            admin.sendRequest("POST /logs/_doc?refresh=true {}");
-            RestChecker tenant = node.createTenant("tenant", "logs", "'read'");
-            tenant.sendRequest("POST /logs/_pit?keep_alive=1h");
-            admin.checkResponse("DELETE /_pit/_all", 200, "{'num_freed':1}");
-            tenant.sendRequest("POST /logs/_pit?keep_alive=1h");
-
-            admin.sendRequest("DELETE /_security/user/tenant");
-            tenant.checkStatus("GET /", 401);
-
-            int freedCount =
-                    admin.sendRequest("DELETE /_pit/_all").required("num_freed").asInt();
-            expectFailure("access-7", () -> assertThat(freedCount).isZero());
-        }
-    }
-
-    @Test
     @Tag("external")
     void deletesByUsernameAKeyOfAnEarlierRelease(@TempDir Path directory) throws Exception {
         try (SecuredNode node = SecuredNode.start(

@@ -155,6 +155,28 @@ class TenantKeysIT {
         admin.sendRequest("DELETE /_pit/_all");
     }
 
+    @Test
+    void closesOnlyTheScrollsAndPointsInTimeOfADeletedUser() {
+        RestChecker deleted = node.createTenant("departing", "shared", "'read'");
+        RestChecker remaining = node.createTenant("remaining", "shared", "'read'");
+        for (RestChecker owner : List.of(
+                deleted,
+                node.connectApiKey(deleted.sendRequest(KEY_CREATION)),
+                node.connectApiKey(remaining.sendRequest(KEY_CREATION)))) {
+            owner.sendRequest("POST /shared/_search?scroll=1h");
+            owner.sendRequest("POST /shared/_pit?keep_alive=1h");
+        }
+
+        remaining.sendRequest("DELETE /_security/api_key {'owner':true}");
+        admin.sendRequest("DELETE /_security/user/departing");
+        deleted.checkStatus("GET /", 401);
+        // The node has run its listeners for the deletion before it applies a later change.
+        admin.sendRequest("PUT /_security/role/after-deletion {}");
+
+        admin.checkResponse("DELETE /_search/scroll/_all", 200, "{'num_freed':1}");
+        admin.checkResponse("DELETE /_pit/_all", 200, "{'num_freed':1}");
+    }
+
     /** The node has 16 MB for results, so eight shares of at least half of the remainder leave less than one result. */
     @Test
     void leavesBackgroundTasksForOthersAndReleasesThoseOfARevokedKey() {

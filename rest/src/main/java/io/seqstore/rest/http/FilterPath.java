@@ -1,8 +1,11 @@
 package io.seqstore.rest.http;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Cancellation;
 import io.seqstore.common.Json;
 import io.seqstore.common.Wildcards;
 import io.seqstore.rest.http.RestResponse.BodyWriter;
@@ -13,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@code filter_path} parameter, as it applies to one value of a response.
  *
- * @param includes remaining segments of each include pattern
+ * @param includes what remains of the include patterns
  * @param excludes the same for the patterns that began with {@code -}
  * @param cachedChildren the results of {@link #enterField}, or null to keep none
  */
@@ -30,18 +32,78 @@ public record FilterPath(
         Set<Suffix> includes,
         Set<Suffix> excludes,
         @Nullable Map<String, FilterPath> cachedChildren) {
-    private static final Suffix MATCHED = new Suffix("", null);
+    private static final Suffix MATCHED = new Suffix(/* isRecursive= */ false);
     private static final Pattern UNESCAPED_DOT = Pattern.compile("(?<!\\\\)\\.");
     public static final FilterPath INCLUDE_ALL = new FilterPath(Set.of(MATCHED), Set.of(), null);
 
-    /** The segments of a pattern from one position on. It is compared by identity, which takes constant time. */
+    /**
+     * A node of the trie of all patterns: what follows one prefix of segments. A name is looked up among the literal segments, so only
+     * those with wildcards add to the time of a step. Immutable after {@link #parse}, and compared by identity.
+     */
     static final class Suffix {
-        private final String segment;
-        private final Suffix next;
+        private Map<String, Suffix> literalChildren = Map.of();
+        private Map<String, Suffix> wildcardChildren = Map.of();
 
-        private Suffix(String segment, @Nullable Suffix next) {
-            this.segment = segment;
-            this.next = next == null ? this : next;
+        /** Whether the prefix ends with {@code **}, so that any number of names may precede the children. */
+        private final boolean isRecursive;
+
+        private @Nullable Suffix recursiveChild;
+        private boolean endsPattern;
+
+        private Suffix(boolean isRecursive) {
+            this.isRecursive = isRecursive;
+        }
+
+        private Suffix addChild(String segment) {
+            if (!Wildcards.isPattern(segment)) {
+                literalChildren = withChild(literalChildren, segment);
+                return requireNonNull(literalChildren.get(segment));
+            }
+            if (!segment.equals("**")) {
+                wildcardChildren = withChild(wildcardChildren, segment);
+                return requireNonNull(wildcardChildren.get(segment));
+            }
+            if (isRecursive) {
+                return this;
+            }
+            if (recursiveChild == null) {
+                recursiveChild = new Suffix(/* isRecursive= */ true);
+            }
+            return recursiveChild;
+        }
+
+        /** Most nodes have one child, for which a {@link HashMap} would double their heap. */
+        private static Map<String, Suffix> withChild(Map<String, Suffix> children, String segment) {
+            if (children.containsKey(segment)) {
+                return children;
+            }
+            Suffix child = new Suffix(/* isRecursive= */ false);
+            if (children.isEmpty()) {
+                return Map.of(segment, child);
+            }
+            Map<String, Suffix> extended = children.size() == 1 ? new HashMap<>(children) : children;
+            extended.put(segment, child);
+            return extended;
+        }
+
+        /** Adds what remains of the patterns after {@code name}. */
+        private void advanceTo(String name, Set<Suffix> remaining) {
+            Cancellation.recordWork(name.length());
+            if (isRecursive) {
+                remaining.add(endsPattern ? MATCHED : this);
+            }
+            Suffix literal = literalChildren.get(name);
+            if (literal != null) {
+                remaining.add(literal.endsPattern ? MATCHED : literal);
+            }
+            wildcardChildren.forEach((segment, child) -> {
+                if (Wildcards.matches(segment, name)) {
+                    remaining.add(child.endsPattern ? MATCHED : child);
+                }
+            });
+            if (recursiveChild != null) {
+                recursiveChild.advanceTo(name, remaining);
+            }
         }
     }
 
@@ -49,18 +111,18 @@ public record FilterPath(
         if (patterns.isEmpty()) {
             return INCLUDE_ALL;
         }
+        Suffix includeRoot = new Suffix(/* isRecursive= */ false);
+        Suffix excludeRoot = new Suffix(/* isRecursive= */ false);
         Set<Suffix> includes = new HashSet<>();
         Set<Suffix> excludes = new HashSet<>();
         for (String pattern : patterns.strip().split("\\s*,\\s*")) {
             boolean isExclude = pattern.startsWith("-");
-            Suffix suffix = MATCHED;
-            for (String segment : List.of(UNESCAPED_DOT.split(pattern.substring(isExclude ? 1 : 0), -1))
-                    .reversed()) {
-                if (!segment.equals("**") || !suffix.segment.equals("**")) {
-                    suffix = new Suffix(segment.replace("\\.", "."), suffix);
-                }
-            }
+            Suffix suffix = isExclude ? excludeRoot : includeRoot;
             (isExclude ? excludes : includes).add(suffix);
+            for (String segment : UNESCAPED_DOT.split(pattern.substring(isExclude ? 1 : 0), -1)) {
+                suffix = suffix.addChild(segment.replace("\\.", "."));
+            }
+            suffix.endsPattern = true;
         }
         return new FilterPath(includes.isEmpty() ? Set.of(MATCHED) : includes, excludes, null);
     }
@@ -94,18 +156,12 @@ public record FilterPath(
     }
 
     private static Set<Suffix> advancePatterns(Set<Suffix> patterns, String name) {
+        if (patterns.isEmpty() || patterns.contains(MATCHED)) {
+            return patterns;
+        }
         Set<Suffix> remaining = new HashSet<>();
         for (Suffix pattern : patterns) {
-            Suffix start = pattern.segment.equals("**") ? pattern.next : pattern;
-            if (start.equals(MATCHED)) {
-                return Set.of(MATCHED);
-            }
-            if (!start.equals(pattern)) {
-                remaining.add(pattern);
-            }
-            if (Wildcards.matches(start.segment, name)) {
-                remaining.add(start.next);
-            }
+            pattern.advanceTo(name, remaining);
         }
         if (name.indexOf('.') >= 0) {
             // A dotted name also matches as nested fields.

@@ -339,8 +339,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
             current.request.getBody().release();
         };
-        gracePeriodEnd =
-                context.executor().schedule(markAsSlow, UnsentResponses.GRACE_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+        gracePeriodEnd = UnsentResponses.runAfterGracePeriod(context.executor(), markAsSlow);
     }
 
     /** Sends the next chunk of {@code remainder} once {@code write} is complete, so that only one is expanded at a time. */

@@ -1,5 +1,7 @@
 package io.seqstore.rest.http;
 
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Promise;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Bounds the responses that wait for their clients to read, apart from the memory of requests, so that slow readers displace only
@@ -20,6 +25,8 @@ public final class UnsentResponses<C> {
     /** For this long, a response that does not fit stays charged to its request, and no response is evicted. */
     static final Duration GRACE_PERIOD = Duration.ofSeconds(2);
 
+    private static final int GRACE_STEP_COUNT = 8;
+
     private final long limitBytes;
     private final Map<C, Long> byteCounts = new HashMap<>();
     private final Set<C> slowConnections = new HashSet<>();
@@ -27,6 +34,26 @@ public final class UnsentResponses<C> {
 
     UnsentResponses(long limitBytes) {
         this.limitBytes = limitBytes;
+    }
+
+    /**
+     * Runs {@code action} unless the result is cancelled first. The period is counted in steps, so that a pause of the process or of
+     * {@code executor}, in which the client could not be sent anything, takes only one of them.
+     */
+    static Future<?> runAfterGracePeriod(EventExecutor executor, Runnable action) {
+        Promise<Void> end = executor.newPromise();
+        long stepMillis = GRACE_PERIOD.toMillis() / GRACE_STEP_COUNT;
+        AtomicInteger stepCount = new AtomicInteger();
+        Future<?> steps = executor.scheduleWithFixedDelay(
+                () -> {
+                    if (stepCount.incrementAndGet() == GRACE_STEP_COUNT && end.trySuccess(null)) {
+                        action.run();
+                    }
+                },
+                stepMillis,
+                stepMillis,
+                TimeUnit.MILLISECONDS);
+        return end.addListener(_ -> steps.cancel(false));
     }
 
     /** Registers the response if it fits. */

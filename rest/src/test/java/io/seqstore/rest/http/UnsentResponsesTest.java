@@ -25,7 +25,9 @@ class UnsentResponsesTest {
         cancelled.cancel(false);
         advanceTime(channel, 1, 250);
         assertThat(runCount).hasValue(1);
-        assertThat(channel.runScheduledPendingTasks()).as("the delay of the next task").isEqualTo(-1);
+        assertThat(channel.runScheduledPendingTasks())
+                .as("the delay of the next task")
+                .isEqualTo(-1);
     }
 
     private static void advanceTime(EmbeddedChannel channel, int stepCount, long stepMillis) {

@@ -1,7 +1,6 @@
 package io.seqstore.tests.known;
 
 import static io.seqstore.tests.harness.KnownBug.expectFailure;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.SecuredNode;

@@ -51,7 +51,9 @@ class VerifiedPagesTest {
         for (int pageNumber = 0; pageNumber < PAGE_COUNT; pageNumber++) {
             readPage(pageNumber);
             if (pageNumber % 256 == 0) {
-                assertThat(IntStream.range(0, PAGE_COUNT).filter(pages::isLoaded).count())
+                assertThat(IntStream.range(0, PAGE_COUNT)
+                                .filter(pages::isLoaded)
+                                .count())
                         .isLessThanOrEqualTo(maxLoadedCount);
             }
         }

@@ -8,6 +8,8 @@ Found by the independent test of access. With 14 keys, a tenant left no scroll, 
 
 A change of a credential cancels its async searches, and its results are the first to make room for any caller. Removing them at once was tried: a client's `DELETE` of its result then got 404.
 
-**Remains.** A scroll or point in time belongs to whoever may read its indices, so that it survives the rotation of a key. After a revocation it stays, within that one share, until it expires or is cleared.
+A deleted user's scrolls and points in time stayed for up to 24 hours. Each node now closes those of that user's share when it applies the deletion.
 
-**Tests.** `TenantKeysIT.leavesScrollsAndPointsInTimeForOthers` and `leavesBackgroundTasksForOthersAndReleasesThoseOfARevokedKey`.
+**Remains.** A scroll or point in time belongs to whoever may read its indices, so it deliberately survives the deletion of a key, as in a rotation. One that is being opened while its user is deleted stays until it expires.
+
+**Tests.** `TenantKeysIT.leavesScrollsAndPointsInTimeForOthers`, `closesOnlyTheScrollsAndPointsInTimeOfADeletedUser` and `leavesBackgroundTasksForOthersAndReleasesThoseOfARevokedKey`.

@@ -28,7 +28,8 @@ public final class Simulation {
 
     static Coverage runSeed(long seed, int storageFeatureLevel, @Nullable Consumer<String> traceSink) {
         Scheduler scheduler = new Scheduler(seed, traceSink);
-        SimulatedCluster cluster = SimulatedCluster.start(drawSpec(scheduler), drawControllers(scheduler), scheduler);
+        SimulatedCluster cluster =
+                SimulatedCluster.start(drawSpec(scheduler, seed), drawControllers(scheduler), scheduler);
         cluster.setStorageFeatureLevel(storageFeatureLevel);
         cluster.getNetwork().setDelayingLazyMessages(seed % 2 == 1);
         if (seed % 16 == 12) {
@@ -59,7 +60,7 @@ public final class Simulation {
         new LivenessCheck(cluster).checkRecovery();
     }
 
-    private static ClusterSpec drawSpec(Scheduler scheduler) {
+    private static ClusterSpec drawSpec(Scheduler scheduler, long seed) {
         ReplicationLimits limits = new ReplicationLimits(
                 // The largest window makes request ids old enough to expire after one promotion.
                 scheduler.drawElement(List.of(RandomWorkload.MAX_ITEM_COUNT, 8, 32, ReplicationLimits.WINDOW, 1 << 20)),
@@ -67,7 +68,9 @@ public final class Simulation {
                 scheduler.drawElement(List.of(1, 500, 1 << 20)),
                 scheduler.drawElement(List.of(200, 1 << 20)),
                 1 << 20,
-                scheduler.drawElement(List.of(0, 2, 16_384)));
+                scheduler.drawElement(List.of(0, 2, 16_384)),
+                // With a limit of 1 byte, a host accepts one range above a gap and discards the next.
+                seed % 5 == 3 ? 1 : Long.MAX_VALUE);
         int replicaCount = scheduler.drawElement(List.of(0, 1, 1, 1, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 3));
         ClusterSpec spec = new ClusterSpec(
                 Math.max(2, replicaCount + 1) + (scheduler.drawBoolean(0.4) ? 1 : 0),

@@ -1,5 +1,6 @@
 package io.seqstore.node.snapshot;
 
+import static io.seqstore.node.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -99,11 +100,6 @@ class StoreFaultTest {
             scenario.model.faults.setReadOnly(false);
             return scenario.tryDeleteSnapshot("a");
         }
-    }
-
-    private static AbstractThrowableAssert<?, ?> expectFailure(String bugId, ThrowingCallable mainAssertion) {
-        return assertThatThrownBy(mainAssertion, "known bug %s no longer shows", bugId)
-                .isInstanceOf(AssertionError.class);
     }
 
     private void checkDeletionOfAReusedName(Kind kind, int featureLevel) throws IOException {

@@ -157,7 +157,7 @@ class LinkMatrixScenarioTest {
             }
         }
 
-        private boolean isReady(SimulatedNode node) {
+        boolean isReady(SimulatedNode node) {
             return NodeReadiness.findObstacle(
                             controller.getMetadata(),
                             node.getName(),
@@ -177,6 +177,28 @@ class LinkMatrixScenarioTest {
         ClusterSpec getSpec() {
             return createMatrixSpec(0, 1);
         }
+
+        @Test
+        void oneOfTwoNodesWithABrokenLinkStaysReady() {
+            List<SimulatedNode> runningNodes = cluster.getNodes().subList(0, 2);
+            cluster.getNodes().getLast().killProcess();
+            waitUntilAbsent(cluster.getNodes().getLast());
+            scheduler.runFor(10_000);
+            assertThat(runningNodes).allMatch(this::isReady);
+
+            for (SimulatedNode sender : runningNodes) {
+                String receiver = runningNodes.get(1 - runningNodes.indexOf(sender)).getName();
+                network.blockLink(sender.getName(), receiver);
+                scheduler.scheduleRepeatedly(500, () -> {
+                    var _ = MatrixScenario.getRoutes(sender).sendBulkRequest(receiver);
+                    return true;
+                });
+            }
+            scheduler.runFor(20_000);
+
+            long readyCount = runningNodes.stream().filter(this::isReady).count();
+            expectFailure("relays-2", () -> assertThat(readyCount).isPositive());
+        }
     }
 
     /** A registered node of release 0.4.0 keeps the feature level at 3. {@link WithoutReplicas} is the control at level 4. */
@@ -195,7 +217,6 @@ class LinkMatrixScenarioTest {
                     new NodeDescriptor("coordinator", "rack", "host", endpoint, endpoint, false, false, release));
         }
 
-        /** Expected to fail. */
         @Test
         void shardThatNoNodeReachesIsRed() {
             SimulatedRoutes routes = MatrixScenario.getRoutes(replicaA);
@@ -212,10 +233,7 @@ class LinkMatrixScenarioTest {
 
             assertThat(routes.getUnreachablePeers().nodeNames()).contains(primary.getName());
             ClusterHealth.Status status = getHealth(getShard());
-            assertThatThrownBy(
-                            () -> assertThat(status).isEqualTo(ClusterHealth.Status.RED),
-                            "known bug links-3 no longer shows")
-                    .isInstanceOf(AssertionError.class);
+            expectFailure("links-3", () -> assertThat(status).isEqualTo(ClusterHealth.Status.RED));
         }
     }
 

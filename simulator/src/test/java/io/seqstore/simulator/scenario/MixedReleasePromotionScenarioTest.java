@@ -61,6 +61,45 @@ class MixedReleasePromotionScenarioTest extends Scenario {
 
     @Test
     void unprovenCopyThatIsMarkedFailedAfterTheCheckIsNotPromoted() {
+        Command command = checkAndCorruptUnprovenCopy();
+
+        assertThat(controller.commitCommand(command)).isEmpty();
+        assertThat(getShard().historyId()).isEqualTo(1);
+    }
+
+    @Test
+    void acceptedPromotionOfACorruptStaleCopyStartsItsShard() {
+        runCorruptStaleReplicaAlone();
+
+        boolean isAccepted = controller
+                .commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()))
+                .isPresent();
+        scheduler.runFor(20_000);
+
+        boolean isStarted = controller.getMetadata().hasStartedPrimary(getShard());
+        expectFailure("links-2", () -> assertThat(isStarted).isEqualTo(isAccepted));
+    }
+
+    /** The command is that of a leader of 0.4.0, which has dropped its conditions. */
+    @Test
+    void promotionOfACopyThatIsFoundCorruptAfterTheCheckStartsNoEmptyShard() {
+        checkAndCorruptUnprovenCopy();
+
+        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()));
+        scheduler.runFor(20_000);
+
+        boolean isStartedEmpty = controller.getMetadata().hasStartedPrimary(getShard()) && readSeqNo(replicaA, "a") < 0;
+        expectFailure("links-2", () -> assertThat(isStartedEmpty).isFalse());
+    }
+
+    private static NodeDescriptor createEarlierNode(String name, boolean hasControllerRole) {
+        var endpoint = new Endpoint(name, 9300);
+        var release = new Release("0.4.0", Release.FEATURE_LEVEL_0_3_0, Release.FEATURE_LEVEL_0_4_0);
+        return new NodeDescriptor(name, "rack", "host", endpoint, endpoint, hasControllerRole, false, release);
+    }
+
+    /** Returns the command that was created before the copy was marked failed. */
+    private Command checkAndCorruptUnprovenCopy() {
         indexDocument("a");
         List.of(primary, replicaA, replicaB).forEach(SimulatedNode::cutPower);
         replicaA.startProcess();
@@ -76,15 +115,7 @@ class MixedReleasePromotionScenarioTest extends Scenario {
         cluster.runUntil(
                 "the copy is marked failed",
                 () -> getShard().findAssignedCopy(replicaA.getName()).failed());
-
-        assertThat(controller.commitCommand(command)).isEmpty();
-        assertThat(getShard().historyId()).isEqualTo(1);
-    }
-
-    private static NodeDescriptor createEarlierNode(String name, boolean hasControllerRole) {
-        var endpoint = new Endpoint(name, 9300);
-        var release = new Release("0.4.0", Release.FEATURE_LEVEL_0_3_0, Release.FEATURE_LEVEL_0_4_0);
-        return new NodeDescriptor(name, "rack", "host", endpoint, endpoint, hasControllerRole, false, release);
+        return command;
     }
 
     private void runCorruptStaleReplicaAlone() {

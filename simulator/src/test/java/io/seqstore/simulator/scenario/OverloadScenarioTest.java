@@ -1,5 +1,7 @@
 package io.seqstore.simulator.scenario;
 
+import io.seqstore.common.batch.WriteAction;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OverloadScenarioTest extends Scenario {
     private static final double[] WITHHELD_SHARES = {0.4, 0.3, 0.2, 0.1, 0.1, 0, 0, 0};
     private static final long OVERLOAD_MILLIS = 60_000;
+    private static final long MAX_UNLOADED_WAIT_MILLIS = 4_000;
 
     private final List<ProcessorModel> processors = new ArrayList<>();
     private int absentTickCount;
@@ -116,6 +119,19 @@ class OverloadScenarioTest extends Scenario {
         assertThat(measureRemovalMillis(replica)).isBetween(29_000L, 32_000L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void faultyReplicaDelaysAWriteNoLongerThanWithoutLoad(boolean isDiskBlocked) {
+        SimulatedNode replica = findReplicaOfSeveralShards();
+        assertThat(measureFaultMillis(replica, isDiskBlocked)).isLessThan(MAX_UNLOADED_WAIT_MILLIS);
+        saturateWithoutDelays();
+        assertThat(isInSyncSet(replica)).isTrue();
+
+        long waitMillis = measureFaultMillis(replica, isDiskBlocked);
+
+        expectFailure("open-35", () -> assertThat(waitMillis).isLessThan(MAX_UNLOADED_WAIT_MILLIS));
+    }
+
     @Test
     void starvedShardThreadWithholdsNoHeartbeat() {
         saturateWithoutDelays();
@@ -163,6 +179,22 @@ class OverloadScenarioTest extends Scenario {
                         > 1)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Returns how long writes wait for the removal of {@code replica}. Its fault ends afterwards. */
+    private long measureFaultMillis(SimulatedNode replica, boolean isDiskBlocked) {
+        if (isDiskBlocked) {
+            replica.setSyncMillis(20_000);
+        } else {
+            network.holdMessages(envelope -> envelope.receiver().equals(replica.getName())
+                    && envelope.message().shardId().equals(shardId));
+        }
+        long waitMillis = measureRemovalMillis(replica);
+        replica.setSyncMillis(1);
+        network.stopHolding();
+        network.discardHeldMessages();
+        scheduler.runFor(60_000);
+        return waitMillis;
     }
 
     private long measureRemovalMillis(SimulatedNode node) {

@@ -1,5 +1,7 @@
 package io.seqstore.simulator.scenario;
 
+import org.junit.jupiter.api.function.Executable;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.ShardId;
@@ -215,6 +217,13 @@ abstract class Scenario {
     /** Keeps coordinators from retrying their pending writes. */
     void blockClients() {
         cluster.getNodes().forEach(node -> network.blockLink(SimulatedClient.ADDRESS, node.getName()));
+    }
+
+    /** Marks the main assertion of a test that shows an open bug. The setup stays outside, so that its failure fails the test. */
+    static void expectFailure(String bugId, Executable mainAssertion) {
+        AssertionError failure =
+                assertThrows(AssertionError.class, mainAssertion, "known bug " + bugId + " no longer shows");
+        System.out.println("known bug " + bugId + ": " + failure.getMessage());
     }
 
     long countTermChanges() {

@@ -70,6 +70,20 @@ class SlowLinkScenarioTest extends Scenario {
         assertThat(cluster.getCoverage().getEventCount(Coverage.State.REMOVAL)).isZero();
     }
 
+    /** The stall stands for TCP's retransmissions while the delay rises. Without it, the test above passes. */
+    @Test
+    void noPrimaryMovesIfAllLinksStallWhileTheirDelayRises() {
+        writePeriodically(cluster::getShardIds);
+        for (SimulatedNode sender : cluster.getNodes()) {
+            delaySentMessages(sender, 600);
+            cluster.getNodes().forEach(receiver -> network.stallLink(sender.getName(), receiver.getName(), 1_500));
+        }
+        scheduler.runFor(30_000);
+
+        List<Long> terms = listTerms();
+        expectFailure("core-3", () -> assertThat(terms).containsOnly(1L));
+    }
+
     @Test
     void longJitterOnAllLinksRemovesNoCopy() {
         writePeriodically(cluster::getShardIds);

@@ -1,5 +1,6 @@
 package io.seqstore.node.indexing.plan;
 
+import static io.seqstore.node.KnownBug.expectFailure;
 import static io.seqstore.node.indexing.plan.SimulatedShard.BATCH_OPERATION_COUNT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -145,6 +146,22 @@ class IndexingPlannerTest {
         assertThat(shard.copies).allMatch(copy -> copy.segments.isEmpty());
         assertConvergence(shard);
         assertThat(primary.getFileNames()).hasSize(1).isEqualTo(replica.getFileNames());
+    }
+
+    /** The wait grows with the tail, and adds up over the new primaries of a node. */
+    @Test
+    void aSearchAfterAFailoverWaitsNoLongerThanBefore() {
+        shard.runLoad(20, 300, () -> primary.requestView(true));
+        assertThat(primary.longestViewWaitNanos).isLessThan(MILLISECONDS.toNanos(30));
+        primary.restartNode(/* emptyDisk= */ false);
+        shard.promoteCopy(replica);
+        replica.observeMetadata();
+
+        replica.requestView(true);
+        shard.advanceMillis(10_000);
+
+        assertThat(replica.viewWaiters).isEmpty();
+        expectFailure("open-47", () -> assertThat(replica.longestViewWaitNanos).isLessThan(MILLISECONDS.toNanos(30)));
     }
 
     @Test

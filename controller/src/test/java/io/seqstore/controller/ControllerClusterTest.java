@@ -20,7 +20,9 @@ import io.seqstore.controller.client.WitnessStore;
 import io.seqstore.controller.port.ControllerPorts;
 import io.seqstore.controller.port.MemoryRuntimeRecord;
 import io.seqstore.controller.port.Network;
+import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.ControllerMembership;
+import io.seqstore.controller.protocol.Heartbeat;
 import io.seqstore.controller.protocol.MetadataLossReport;
 import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.raft.Raft;
@@ -294,11 +296,24 @@ class ControllerClusterTest {
     void newLeaderReadsTheVersionAfterItsQueuedEntries() throws InterruptedException {
         String leader = cluster.findLeader();
         List<String> followers = cluster.findFollowers();
-        // The followers apply the registrations with the leader's next heartbeat.
-        Thread.sleep(500);
+        long registeredVersion =
+                cluster.getClient(leader).fetchLatestMetadata().join().getVersion();
+        waitUntil(() -> followers.stream()
+                .allMatch(name -> cluster.getServer(name)
+                                .getCore()
+                                .getAppliedState()
+                                .metadata()
+                                .getVersion()
+                        >= registeredVersion));
         CompletableFuture<Boolean> released = new CompletableFuture<>();
+        CountDownLatch blockedLoops = new CountDownLatch(followers.size());
         followers.forEach(
-                name -> cluster.getServer(name).getCore().getEventLoop().execute(released::join));
+                name -> cluster.getServer(name).getCore().getEventLoop().execute(() -> {
+                    blockedLoops.countDown();
+                    released.join();
+                }));
+        blockedLoops.await();
+        // The queue is ordered by due time, so a longer sleep changes nothing.
         Thread.sleep(3 * FailureDetector.TICK_MILLIS);
         List<CompletableFuture<Long>> versions = followers.stream()
                 .map(name -> cluster.getTransport(name)
@@ -735,7 +750,11 @@ class ControllerClusterTest {
         eraseRuntimeDirectory("x");
         cluster.startMembers("x");
         cluster.awaitRegistrations();
-        Thread.sleep(1_500);
+        // A controller asks to be added once per second of its ticks.
+        CountDownLatch ticks = new CountDownLatch((int) (2_000 / FailureDetector.TICK_MILLIS));
+        cluster.getServer("x").getCore().getEventLoop().scheduleRepeated(FailureDetector.TICK_MILLIS, ticks::countDown);
+        ticks.await();
+        assertThat(cluster.getServer("x").getCore().getRaft().getLeaderToJoin()).isNull();
         assertThat(cluster.getAnyClient().changeVoters(null, null).join().voters())
                 .hasSize(2);
     }
@@ -784,7 +803,8 @@ class ControllerClusterTest {
         cluster.startMembers("d");
         for (String name : List.of("a", "b", "c")) {
             cluster.startMembers(name);
-            // The witness of d must arrive before a quorum does.
+            // The witness of d must arrive before a quorum does. The pause then leaves time for an election.
+            deliverWitness("d", name);
             LockSupport.parkNanos(1_000_000_000);
         }
 
@@ -1075,6 +1095,33 @@ class ControllerClusterTest {
     }
 
     /** A controller writes its progress record once it has caught up. */
+    /** Returns once {@code receiver} has processed a heartbeat of the unregistered node {@code sender}. */
+    private void deliverWitness(String sender, String receiver) {
+        ClusterWitness witness = cluster.getTransport(sender)
+                .request(
+                        cluster.getAddress(sender),
+                        Lane.CONTROL,
+                        MessageTypes.READ_WITNESS,
+                        new WireWriter(0),
+                        Duration.ofSeconds(60))
+                .thenApply(response -> {
+                    assertThat(response.readString()).isEqualTo(sender);
+                    return ClusterWitness.readFrom(response);
+                })
+                .join();
+        assertThat(witness).isNotEqualTo(ClusterWitness.NONE);
+        // A connection attempt from before the receiver's start can fail the first request.
+        waitUntil(() -> cluster.getTransport(sender)
+                .request(
+                        cluster.getAddress(receiver),
+                        Lane.CONTROL,
+                        MessageTypes.HEARTBEAT,
+                        new Heartbeat(0, false, 0, witness, false).encode(),
+                        Duration.ofSeconds(60))
+                .handle((_, failure) -> failure == null)
+                .join());
+    }
+
     private void awaitCaughtUp(String name) {
         Path runtimeDirectory = directory.resolve("runtime-" + name);
         waitUntil(() -> findMarker(name).isPresent() && hasFiles(runtimeDirectory));

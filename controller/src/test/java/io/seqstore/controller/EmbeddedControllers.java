@@ -1,19 +1,23 @@
 package io.seqstore.controller;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -30,6 +34,7 @@ final class EmbeddedControllers implements AutoCloseable {
     private final Path directory;
     private final Map<String, NodeAddress> addresses = new TreeMap<>();
     private final Map<String, Member> members = new TreeMap<>();
+    private final List<Socket> portReservations = new ArrayList<>();
     private String initialVoters;
     private int snapshotInterval = SNAPSHOT_INTERVAL;
     private String rejoinTimeout;
@@ -43,7 +48,7 @@ final class EmbeddedControllers implements AutoCloseable {
 
     NodeAddress getAddress(String name) {
         return addresses.computeIfAbsent(
-                name, ignored -> new NodeAddress(name, new Endpoint("127.0.0.1", findFreePort())));
+                name, ignored -> new NodeAddress(name, new Endpoint("127.0.0.1", reservePort())));
     }
 
     /** Sets {@code cluster.controllers} for the following starts. */
@@ -115,7 +120,7 @@ final class EmbeddedControllers implements AutoCloseable {
 
     /** Gives the member another port from its next start. */
     void changeAddress(String name) {
-        addresses.put(name, new NodeAddress(name, new Endpoint("127.0.0.1", findFreePort())));
+        addresses.put(name, new NodeAddress(name, new Endpoint("127.0.0.1", reservePort())));
     }
 
     void awaitRegistrations() {
@@ -137,19 +142,19 @@ final class EmbeddedControllers implements AutoCloseable {
     @Override
     public void close() {
         killMembers(members.keySet().toArray(String[]::new));
+        portReservations.forEach(reservation -> assertDoesNotThrow(reservation::close));
     }
 
-    private int findFreePort() {
-        while (true) {
-            int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                if (addresses.values().stream()
-                        .noneMatch(address -> address.endpoint().port() == port)) {
-                    return socket.getLocalPort();
-                }
-            } catch (IOException e) {
-                // The port is in use; the loop draws another.
-            }
+    /** The bound socket keeps the kernel from assigning its port again. It does not listen, so Linux lets a server bind the port too. */
+    private int reservePort() {
+        try {
+            Socket reservation = new Socket();
+            portReservations.add(reservation);
+            reservation.setReuseAddress(true);
+            reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            return reservation.getLocalPort();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
         }
     }
 }

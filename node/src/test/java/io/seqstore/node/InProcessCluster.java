@@ -1,5 +1,7 @@
 package io.seqstore.node;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataChange;
@@ -7,13 +9,13 @@ import io.seqstore.common.settings.Settings;
 import io.seqstore.node.concurrent.Futures;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,16 +26,11 @@ final class InProcessCluster implements AutoCloseable {
     private static final int NODE_COUNT = 3;
 
     private final List<Node> nodes = new ArrayList<>();
+    private final List<Socket> portReservations = new ArrayList<>();
 
     /** {@code lastNodeSettings} apply to the last node only. */
     InProcessCluster(Path directory, Map<String, String> lastNodeSettings) throws Exception {
-        List<Integer> ports = ThreadLocalRandom.current()
-                .ints(20_000, 32_000)
-                .distinct()
-                .filter(InProcessCluster::isPortFree)
-                .limit(NODE_COUNT)
-                .boxed()
-                .toList();
+        List<Integer> ports = List.of(reservePort(), reservePort(), reservePort());
         String controllers = IntStream.range(0, NODE_COUNT)
                 .mapToObj(index -> "node-" + index + "@127.0.0.1:" + ports.get(index))
                 .collect(Collectors.joining(","));
@@ -94,13 +91,15 @@ final class InProcessCluster implements AutoCloseable {
     @Override
     public void close() {
         nodes.parallelStream().forEach(Node::close);
+        portReservations.forEach(reservation -> assertDoesNotThrow(reservation::close));
     }
 
-    private static boolean isPortFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException e) {
-            return false;
-        }
+    /** The bound socket keeps the kernel from assigning its port again. It does not listen, so Linux lets a server bind the port too. */
+    private int reservePort() throws IOException {
+        Socket reservation = new Socket();
+        portReservations.add(reservation);
+        reservation.setReuseAddress(true);
+        reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        return reservation.getLocalPort();
     }
 }

@@ -34,6 +34,10 @@ class LoadBalancerTest {
         slowNode.start();
         BenchOptions options = new BenchOptions();
         options.nodeTimeoutSeconds = 2;
+        // The first request of the JVM loads classes, which must not count towards the timeout of a health check.
+        try (RestClient client = openClient(slowNode.getAddress().getPort())) {
+            client.requestSuccess("GET", "/_health/ready", "");
+        }
         try (ServerSocket silentNode = new ServerSocket(0, 50, loopback);
                 RestClient silentClient = openClient(silentNode.getLocalPort());
                 RestClient slowClient = openClient(slowNode.getAddress().getPort());

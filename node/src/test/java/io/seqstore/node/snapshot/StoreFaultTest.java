@@ -2,7 +2,6 @@ package io.seqstore.node.snapshot;
 
 import static io.seqstore.node.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.Release;
 import io.seqstore.common.metadata.IndexArchive;
@@ -22,8 +21,6 @@ import java.util.Map;
 import java.util.UUID;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
-import org.assertj.core.api.AbstractThrowableAssert;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;

@@ -309,28 +309,21 @@ class HttpServerTest {
         assertThat(disconnected.get()).isTrue();
     }
 
+    /** {@link HttpConnectionTest} has the request that a pooled connection may still send. */
     @Test
-    void servesOneMoreRequestOnAPooledConnectionDuringShutdown() throws Exception {
+    void shutdownClosesAnIdleConnectionAndFinishesABusyOne() throws Exception {
         startServer(Map.of());
-        Socket reused = openSocket();
         Socket unused = openSocket();
-        for (Socket socket : List.of(reused, unused)) {
-            assertThat(sendRequest(socket, "GET /logs/_doc/1", "")).doesNotContain("connection: close");
-        }
+        assertThat(sendRequest(unused, "GET /logs/_doc/1", "")).doesNotContain("connection: close");
         Socket busy = openSocket();
         writeRequest(busy, "POST /_delayed", new byte[0]);
         delayedRequest.get();
 
+        long startNanos = System.nanoTime();
         Thread shutdown = Thread.startVirtualThread(server::close);
-        String response;
-        do {
-            Thread.sleep(100); // The connection must be idle when the drain begins.
-            response = sendRequest(reused, "GET /logs/_doc/2", "");
-            assertThat(response).contains(" 200 ");
-        } while (!response.contains("connection: close"));
 
-        assertThat(reused.getInputStream().read()).isEqualTo(-1);
         assertThat(unused.getInputStream().read()).isEqualTo(-1);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(2));
         delayedResponse.complete(RestResponse.ofAcknowledged());
         assertThat(readResponse(busy)).contains(" 200 ", "connection: close");
         shutdown.join();

@@ -2,7 +2,6 @@ package io.seqstore.simulator.scenario;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.Release;
@@ -187,7 +186,8 @@ class LinkMatrixScenarioTest {
             assertThat(runningNodes).allMatch(this::isReady);
 
             for (SimulatedNode sender : runningNodes) {
-                String receiver = runningNodes.get(1 - runningNodes.indexOf(sender)).getName();
+                String receiver =
+                        runningNodes.get(1 - runningNodes.indexOf(sender)).getName();
                 network.blockLink(sender.getName(), receiver);
                 scheduler.scheduleRepeatedly(500, () -> {
                     var _ = MatrixScenario.getRoutes(sender).sendBulkRequest(receiver);

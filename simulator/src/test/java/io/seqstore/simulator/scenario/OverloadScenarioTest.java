@@ -1,7 +1,5 @@
 package io.seqstore.simulator.scenario;
 
-import io.seqstore.common.batch.WriteAction;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Eight nodes with finite processor time, of which their hosts withhold up to 40%. */
 class OverloadScenarioTest extends Scenario {

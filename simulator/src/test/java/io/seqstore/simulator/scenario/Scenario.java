@@ -1,8 +1,7 @@
 package io.seqstore.simulator.scenario;
 
-import org.junit.jupiter.api.function.Executable;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -32,6 +31,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.function.Executable;
 
 /** The base of scripted scenarios: one shard on three nodes, with all of the simulator's invariants checked throughout. */
 abstract class Scenario {

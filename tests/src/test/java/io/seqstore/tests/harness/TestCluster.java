@@ -8,6 +8,7 @@ import io.seqstore.cli.cluster.ClusterOptions;
 import io.seqstore.cli.cluster.LocalCluster;
 import io.seqstore.cli.cluster.LocalNode;
 import io.seqstore.cli.cluster.PortReservation;
+import io.seqstore.tests.Polling;
 import io.seqstore.tests.http.JsonClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.io.FileUtils;
@@ -308,6 +310,28 @@ public final class TestCluster implements AutoCloseable {
                 process.destroyForcibly();
             }
         }
+    }
+
+    /** Waits until some thread of the node, virtual or not, has {@code frame} in its stack, or with {@code isExpected=false} until none has. */
+    public void waitForStackFrame(String name, String frame, boolean isExpected) {
+        Path file = getNode(name).directory().resolve("threads.txt").toAbsolutePath();
+        Polling.waitUntil(name + " runs " + frame + ": " + isExpected, () -> {
+            try {
+                Files.deleteIfExists(file);
+                Process process = startDiagnosticCommand(name, "Thread.dump_to_file " + file);
+                return process.onExit().join().exitValue() == 0
+                        && Files.readString(file).contains(frame) == isExpected;
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        });
+    }
+
+    /** Returns the directories of the node's copies. One disappears only after its copy is closed. */
+    public List<String> listCopyDirectories(String name) {
+        String[] names =
+                getNode(name).getDataDirectory().resolve("copies").toFile().list();
+        return List.of(Objects.requireNonNull(names));
     }
 
     Process startDiagnosticCommand(String name, String command) throws IOException {

@@ -51,6 +51,9 @@ public final class FaultAgent {
         instrumentation.addTransformer(transformer, true);
         instrumentation.retransformClasses(targetClass);
         instrumentation.removeTransformer(transformer);
+        if (Boolean.getBoolean(GracePeriodTransformer.PROPERTY)) {
+            instrumentation.addTransformer(new GracePeriodTransformer());
+        }
 
         Path faultFile = Path.of(faultFileName);
         applyPendingFault(faultFile);

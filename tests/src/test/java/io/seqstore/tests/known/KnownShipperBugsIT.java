@@ -1,10 +1,10 @@
 package io.seqstore.tests.known;
 
-import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static io.seqstore.tests.harness.KnownBug.expectFailure;
+import static io.seqstore.tests.Polling.retryUntilSuccess;
 import static io.seqstore.tests.Polling.waitUntil;
+import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import co.elastic.clients.elasticsearch.ElasticsearchClient;
 import co.elastic.clients.elasticsearch._helpers.bulk.BulkIngester;
@@ -15,19 +15,18 @@ import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.injection.NodeFaults;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.Socket;
-import java.net.http.HttpClient;
 import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Optional;
 import org.apache.http.HttpHost;
 import org.elasticsearch.client.RestClient;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Open bugs that make a shipper with default options drop or duplicate a line. */
@@ -51,9 +50,11 @@ class KnownShipperBugsIT {
 
             List<Socket> idleSockets = new ArrayList<>();
             try {
-                // The only HTTP thread counts these before the ingester's, and keeps those beyond the limit open until they send a request.
+                // The only HTTP thread counts these before the ingester's, and keeps those beyond the limit open until
+                // they send a request.
                 for (int count = 0; count < 4 * MAX_CONNECTIONS; count++) {
-                    idleSockets.add(new Socket("127.0.0.1", cluster.getNode("node-1").httpPort()));
+                    idleSockets.add(
+                            new Socket("127.0.0.1", cluster.getNode("node-1").httpPort()));
                 }
                 ingestLine(client.getBaseUrl());
             } finally {
@@ -76,11 +77,16 @@ class KnownShipperBugsIT {
             client.put("/healthy/_doc/1", "{}").requireSuccess();
             client.put("/red?wait_for_active_shards=0", Map.of("settings", Map.of("number_of_replicas", 2)))
                     .requireSuccess();
+            String bulk = "{\"index\":{\"_index\":\"healthy\"}}\n{}\n{\"index\":{\"_index\":\"red\"}}\n{}\n";
 
-            JsonResponse response = client.withHeader("User-Agent", "Vector/0.43.0")
-                    .post(
-                            "/_bulk?timeout=5s",
-                            "{\"index\":{\"_index\":\"healthy\"}}\n{}\n{\"index\":{\"_index\":\"red\"}}\n{}\n");
+            // If the healthy item times out too, the request fails as a whole.
+            JsonResponse response = retryUntilSuccess(
+                    "the healthy item is stored",
+                    () -> Optional.of(client.withHeader("User-Agent", "Vector/0.43.0")
+                                    .post("/_bulk?timeout=1s", bulk))
+                            .filter(attempt ->
+                                    attempt.text().matches("(?s).*(\"created\"|part of the bulk is stored).*"))
+                            .orElseThrow(IllegalStateException::new));
 
             assertThat(response.text()).contains("unavailable_shards_exception");
             expectFailure("open-3", () -> assertThat(response.status()).isIn(429, 503));

@@ -229,7 +229,9 @@ class InterruptedSearchIT {
                             .requireSuccess()
                             .toString()
                             .contains(source));
-            Thread.sleep(2000); // The source closes its copy.
+            waitUntil(
+                    "the source has closed its copy",
+                    () -> cluster.listCopyDirectories(source).isEmpty());
 
             JsonResponse page = client.post("/_search/scroll", scroll);
 

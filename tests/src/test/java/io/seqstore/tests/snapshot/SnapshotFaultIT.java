@@ -201,7 +201,8 @@ class SnapshotFaultIT {
             client.post("/logs/_forcemerge");
             cluster.resumeNode("node-1");
             cluster.waitForGreen();
-            Thread.sleep(3000); // The resumed tasks resend their bulks.
+            Thread.sleep(3000); // The resumed tasks resend their bulks, which can take longer on a slow machine.
+            cluster.waitForStackFrame("node-1", "ShardRestore.restoreDocuments", false);
 
             client.post("/logs/_refresh").requireSuccess();
             assertThat(client.get("/logs/_count")
@@ -234,8 +235,10 @@ class SnapshotFaultIT {
             String firstNode = cluster.findPrimaryNode("logs", 0);
             String secondNode = firstNode.equals("node-2") ? "node-3" : "node-2";
 
+            cluster.waitForStackFrame(firstNode, "ShardRestore.restoreDocuments", true);
             Thread.sleep(10_500);
             cluster.killNodes(firstNode);
+            cluster.waitForStackFrame(secondNode, "ShardRestore.restoreDocuments", true);
             Thread.sleep(10_500);
             Files.move(original, increment, StandardCopyOption.ATOMIC_MOVE);
             cluster.startNodes(firstNode);

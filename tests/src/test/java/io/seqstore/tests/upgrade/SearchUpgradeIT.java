@@ -90,8 +90,11 @@ class SearchUpgradeIT {
             JsonNode firstPage = sendRequest("node-1", "POST", "/moved/_search?scroll=10m", "{'size':1}")
                     .requireSuccess();
 
+            int copyCount = cluster.listCopyDirectories("node-1").size();
             moveOnlyCopy("node-2");
-            Thread.sleep(2000); // The source closes its copy.
+            Polling.waitUntil(
+                    "the source has closed its copy",
+                    () -> cluster.listCopyDirectories("node-1").size() < copyCount);
             JsonResponse page = cluster.getClient("node-1")
                     .post("/_search/scroll", Map.of("scroll_id", firstPage.required("_scroll_id")));
 

@@ -1,15 +1,15 @@
 package io.seqstore.node.indexing.plan;
 
-import io.seqstore.node.indexing.plan.Observation.FieldTypes;
-import io.seqstore.node.indexing.plan.Observation.Demand;
-import io.seqstore.node.indexing.plan.Observation.Index;
-import io.seqstore.node.indexing.plan.Observation.Role;
-import java.util.Set;
 import static io.seqstore.node.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.seqstore.node.indexing.plan.Observation.Demand;
+import io.seqstore.node.indexing.plan.Observation.FieldTypes;
+import io.seqstore.node.indexing.plan.Observation.Index;
+import io.seqstore.node.indexing.plan.Observation.Role;
 import io.seqstore.replication.port.ReplicationLimits;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class BacklogGaugeTest {

@@ -1094,7 +1094,6 @@ class ControllerClusterTest {
         cluster.startMembers("sole");
     }
 
-    /** A controller writes its progress record once it has caught up. */
     /** Returns once {@code receiver} has processed a heartbeat of the unregistered node {@code sender}. */
     private void deliverWitness(String sender, String receiver) {
         ClusterWitness witness = cluster.getTransport(sender)
@@ -1122,6 +1121,7 @@ class ControllerClusterTest {
                 .join());
     }
 
+    /** A controller writes its progress record once it has caught up. */
     private void awaitCaughtUp(String name) {
         Path runtimeDirectory = directory.resolve("runtime-" + name);
         waitUntil(() -> findMarker(name).isPresent() && hasFiles(runtimeDirectory));

@@ -496,6 +496,20 @@ class AllocationTest {
         assertGreenOnDistinctRacks(cluster);
     }
 
+    /** Nodes report their disks at different times after a start. */
+    @Test
+    void indexThatIsCreatedBetweenTheReportsOfFullDisksIsGreen() {
+        ModelCluster cluster = new ModelCluster(3, 3);
+        for (String name : List.of("n0", "n1", "n2")) {
+            cluster.applyCommand(new Command.SetDiskState(name, DiskState.ABOVE_HIGH_WATERMARK));
+            cluster.createIndex("after-" + name, 3);
+            cluster.settleShards();
+            cluster.rebalanceShards(Map.of());
+
+            assertGreenOnDistinctRacks(cluster);
+        }
+    }
+
     @Test
     void newShardsAvoidTheFloodStageBeforeRackConflicts() {
         ModelCluster cluster = new ModelCluster(6, 3);

@@ -12,7 +12,7 @@ import java.util.Locale;
 /** The types of the {@code convert} processor and of grok captures. */
 final class Conversions {
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
-    private static final List<String> AUTOMATIC_TYPES = List.of("boolean", "long", "float");
+    private static final List<String> AUTOMATIC_TYPES = List.of("boolean", "integer", "long", "float");
 
     private Conversions() {}
 
@@ -43,7 +43,7 @@ final class Conversions {
     private static JsonNode parseText(String text, String type) {
         return switch (type) {
             case "integer" -> NODES.numberNode(isHexadecimal(text) ? Integer.decode(text) : Integer.valueOf(text));
-            case "long" -> NODES.numberNode(isHexadecimal(text) ? Long.decode(text) : Long.valueOf(text));
+            case "long" -> new DeclaredLongNode(isHexadecimal(text) ? Long.decode(text) : Long.valueOf(text));
             case "float" -> requireFinite(NODES.numberNode(Float.parseFloat(text)));
             case "double" -> requireFinite(NODES.numberNode(Double.parseDouble(text)));
             case "boolean" -> NODES.booleanNode(Quantities.parseBoolean(LetterCase.toLowerCase(text, Locale.ROOT)));

@@ -35,6 +35,9 @@ class ProcessorsTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
+            {'convert':{'field':'a','type':'long'}},{'convert':{'field':'b','type':'auto'}},{'set':{'if':'ctx.a instanceof Long && ctx.b instanceof Integer','field':'c','value':1}} \
+             => {'a':'15','b':'15'} => {'a':15,'b':15,'c':1}
+            {'grok':{'field':'a','patterns':['%{INT:a:long}']}},{'script':{'if':'ctx.a instanceof Long','source':'ctx.a *= 1000'}} => {'a':'15'} => {'a':15000}
             {'split':{'field':'a','separator':'[ ,]+'}} => {'a':',x, y,'} => {'a':['','x','y']}
             {'split':{'field':'a','separator':',','preserve_trailing':true}} => {'a':'x,,'} => {'a':['x','','']}
             {'split':{'field':'a','separator':'\\\\h+'}} => {'a':'bad cafe\\t42'} => {'a':['bad','cafe','42']}
@@ -263,6 +266,8 @@ class ProcessorsTest {
             def levels = [7: 'error', '7': 'text']; ctx.r = [levels[ctx.n], levels.keySet(), ctx.l.empty, ctx.m.empty, ctx.m['empty']] => ['error',[7,'7'],false,false,null]
             ctx.r = [(ctx.n > 0 ? 1 : 0.5) / 2, (ctx.n > 0 ? 1 : ctx.f) / 2, ctx.n > 0 ? 1 : 0.5]; ctx.r[2] += 0.5 => [0.5,0,1.5]
             ctx.r = 250; ctx.r /= 1000.0 => 0.25
+            ctx.a = Long.parseLong('7'); ctx.r = [ctx.a instanceof Long, ctx.a instanceof Integer, ctx.a instanceof Number, ctx.a == ctx.n, ctx.n instanceof Long] => [true,false,true,true,false]
+            long x = 2; ctx.a = x; ctx.b = (long) ctx.n * 3; ctx.c = ctx.b; ctx.r = [ctx.c++, ctx.c instanceof Long, ctx['a'] instanceof Long, 'x' + ctx.a, ctx.a / 4.0, [2].contains(ctx.a)] => [21,true,true,'x2',0.5,true]
             def cart = ['empty': true]; ctx.r = cart.empty => true
             ctx.m.keySet().remove('b'); ctx.m.remove(null); ctx.r = [ctx.l.stream().anyMatch(v -> v > 0), ctx.m.keySet(), [ctx.f] == [1.5]] => [true,['a'],true]
             def above(def l, int n) { return l.stream().filter(v -> v > n) } ctx.r = [above([1, 5], 2).count(), [1].collect(v -> v * 2)] => [1,[2]]

@@ -20,6 +20,7 @@ class KnownPipelineBugsIT extends SharedNode {
     @CsvSource(delimiter = '|', textBlock = """
             int n = 1; ctx.result = n + 1 | 2 | int n = 2147483647; ctx.result = n + 1 | -2147483648
             float f = 2; ctx.result = (long) f | 2 | float f = 16777217; ctx.result = (long) f | 16777216
+            long n = 1; ctx.result = n instanceof Long | true | def n = (long) 1; ctx.result = n instanceof Long | true
             ctx.result = 1; ctx.result += 1 | 2 | ctx.result = 1; ctx.result += 1.5 | 2
             ctx.result = ctx.map.keySet() | ["a"] | ctx.result = ctx.map.keySet(); ctx.map.b = 2 | ["a","b"]
             """)

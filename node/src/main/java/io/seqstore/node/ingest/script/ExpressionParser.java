@@ -33,6 +33,11 @@ final class ExpressionParser {
         @Nullable
         Object evaluate(Execution execution);
 
+        /** As {@link #evaluate}, but an integer that is known to be a {@code long} is a {@code DeclaredLongNode}. */
+        default @Nullable Object evaluateWithWidth(Execution execution) {
+            return evaluate(execution);
+        }
+
         default StaticType getStaticType() {
             return StaticType.DEF;
         }
@@ -46,6 +51,28 @@ final class ExpressionParser {
     private record Typed(StaticType type, Expression expression) implements Expression {
         @Override
         public @Nullable Object evaluate(Execution execution) {
+            return expression.evaluate(execution);
+        }
+
+        @Override
+        public StaticType getStaticType() {
+            return type;
+        }
+    }
+
+    /** @param expression returns the value with its width */
+    private record WithWidth(StaticType type, Expression expression) implements Expression {
+        static Expression ofLong(Expression operand) {
+            return new WithWidth(StaticType.INTEGER, execution -> Values.declareLong(operand.evaluate(execution)));
+        }
+
+        @Override
+        public @Nullable Object evaluate(Execution execution) {
+            return Values.removeWidth(expression.evaluate(execution));
+        }
+
+        @Override
+        public @Nullable Object evaluateWithWidth(Execution execution) {
             return expression.evaluate(execution);
         }
 
@@ -86,6 +113,11 @@ final class ExpressionParser {
         }
 
         @Override
+        public @Nullable Object evaluateWithWidth(Execution execution) {
+            return type.equals("long") ? Values.declareLong(evaluate(execution)) : evaluate(execution);
+        }
+
+        @Override
         public StaticType getStaticType() {
             return StaticType.ofDeclaration(type);
         }
@@ -116,11 +148,17 @@ final class ExpressionParser {
             implements Expression {
         @Override
         public @Nullable Object evaluate(Execution execution) {
+            return Values.removeWidth(evaluateWithWidth(execution));
+        }
+
+        @Override
+        public @Nullable Object evaluateWithWidth(Execution execution) {
             Object object = container.evaluate(execution);
             Object name = key.evaluate(execution);
             return switch (object) {
                 case null -> checkNullAccess(isNullSafe, name);
-                case Object _ when !isMember -> Values.getElement(execution, object, resolveIndex(object, name));
+                case Object _
+                when !isMember -> Values.getElementWithWidth(execution, object, resolveIndex(object, name));
                 case Object _
                 when "empty".equals(name) && !(object instanceof ObjectNode map && map.has("empty")) ->
                     Methods.isEmpty(object);
@@ -128,7 +166,7 @@ final class ExpressionParser {
                 case Methods.Entry entry when "key".equals(name) -> entry.key();
                 case Methods.Entry entry when "value".equals(name) -> entry.value();
                 case RuntimeException failure when "message".equals(name) -> failure.getMessage();
-                default -> Values.getElement(execution, object, name);
+                default -> Values.getElementWithWidth(execution, object, name);
             };
         }
 
@@ -224,11 +262,11 @@ final class ExpressionParser {
         return execution -> {
             Object container = element.container.evaluate(execution);
             Object key = Element.resolveIndex(container, element.key.evaluate(execution));
-            Object previous = symbol == '=' ? null : Values.getElement(execution, container, key);
-            Object value = operand.evaluate(execution);
-            value = symbol == '=' ? value : Values.calculate(execution, symbol, previous, value);
+            Object previous = symbol == '=' ? null : Values.getElementWithWidth(execution, container, key);
+            Object value = operand.evaluateWithWidth(execution);
+            value = symbol == '=' ? value : Values.calculateWithWidth(execution, symbol, previous, value);
             Values.setElement(execution, container, key, value);
-            return returnsPrevious ? previous : value;
+            return Values.removeWidth(returnsPrevious ? previous : value);
         };
     }
 
@@ -252,7 +290,7 @@ final class ExpressionParser {
         if (test == null) {
             throw tokens.createSyntaxError(type);
         }
-        return execution -> test.test(operand.evaluate(execution));
+        return execution -> test.test(operand.evaluateWithWidth(execution));
     }
 
     private static Expression createBinary(String operator, Expression left, Expression right) {
@@ -281,10 +319,13 @@ final class ExpressionParser {
                     return operator.equals("=~") ? matcher.find() : matcher.matches();
                 };
             default ->
-                new Typed(
+                new WithWidth(
                         left.getStaticType().promoteWith(right.getStaticType()),
-                        execution -> Values.calculate(
-                                execution, operator.charAt(0), left.evaluate(execution), right.evaluate(execution)));
+                        execution -> Values.calculateWithWidth(
+                                execution,
+                                operator.charAt(0),
+                                left.evaluateWithWidth(execution),
+                                right.evaluateWithWidth(execution)));
         };
     }
 
@@ -307,9 +348,8 @@ final class ExpressionParser {
             String type = tokens.takeToken();
             tokens.requireToken(")");
             Expression operand = parseUnary().withTargetType();
-            return new Typed(
-                    StaticType.ofDeclaration(type),
-                    execution -> Values.convertValue(type, operand.evaluate(execution)));
+            Expression cast = execution -> Values.convertValue(type, operand.evaluate(execution));
+            return type.equals("long") ? WithWidth.ofLong(cast) : new Typed(StaticType.ofDeclaration(type), cast);
         }
         Expression result = parsePrimary();
         while (tokens.isNext(".") || tokens.isNext("?.") || tokens.isNext("[")) {
@@ -373,9 +413,10 @@ final class ExpressionParser {
         Methods.Method method = Tokens.isName(name)
                 ? statements.referToFunction(name, arguments.size())
                 : requireMethod(name, arguments.size());
-        return new Typed(
-                Tokens.isName(name) ? statements.findReturnType(name) : StaticType.ofMethod(name),
-                execution -> method.invoke(execution, evaluateArguments(execution, arguments, 0)));
+        Expression call = execution -> method.invoke(execution, evaluateArguments(execution, arguments, 0));
+        return name.equals("Long.parseLong")
+                ? WithWidth.ofLong(call)
+                : new Typed(Tokens.isName(name) ? statements.findReturnType(name) : StaticType.ofMethod(name), call);
     }
 
     private Methods.Method requireMethod(String name, int argumentCount) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.StoreException;
+import io.seqstore.node.ingest.DeclaredLongNode;
 import io.seqstore.node.ingest.IngestDocument;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Values {
     static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
-    /** The operands of {@code instanceof}. */
+    /** The operands of {@code instanceof}, which take a value with its width. */
     static final Map<String, Predicate<@Nullable Object>> TYPE_TESTS = Map.ofEntries(
             Map.entry("String", String.class::isInstance),
             Map.entry("Boolean", Boolean.class::isInstance),
@@ -33,9 +34,12 @@ final class Values {
             Map.entry("List", ArrayNode.class::isInstance),
             Map.entry("ArrayList", ArrayNode.class::isInstance),
             Map.entry("Collection", value -> value instanceof ArrayNode || value instanceof Methods.MapView),
-            Map.entry("Number", Number.class::isInstance),
+            Map.entry("Number", value -> value instanceof Number || value instanceof DeclaredLongNode),
             Map.entry("Integer", value -> value instanceof Long number && number == number.intValue()),
-            Map.entry("Long", value -> value instanceof Long number && number != number.intValue()),
+            Map.entry(
+                    "Long",
+                    value -> value instanceof DeclaredLongNode
+                            || (value instanceof Long number && number != number.intValue())),
             Map.entry("Double", Double.class::isInstance));
 
     private Values() {}
@@ -48,6 +52,26 @@ final class Values {
             return IngestDocument.toNumber(node);
         }
         return node.isBoolean() ? (Object) node.booleanValue() : node.textValue();
+    }
+
+    /** As {@link #fromNode}, but keeps a {@link DeclaredLongNode}. */
+    static @Nullable Object fromNodeWithWidth(@Nullable JsonNode node) {
+        return node instanceof DeclaredLongNode ? node : fromNode(node);
+    }
+
+    static @Nullable Object declareLong(@Nullable Object value) {
+        return value instanceof Long number ? new DeclaredLongNode(number) : value;
+    }
+
+    static @Nullable Object removeWidth(@Nullable Object value) {
+        return value instanceof DeclaredLongNode node ? (Object) node.longValue() : value;
+    }
+
+    /** As {@link #calculate}, for values with their widths. */
+    static @Nullable Object calculateWithWidth(
+            Execution execution, char operator, @Nullable Object left, @Nullable Object right) {
+        Object result = calculate(execution, operator, removeWidth(left), removeWidth(right));
+        return left instanceof DeclaredLongNode || right instanceof DeclaredLongNode ? declareLong(result) : result;
     }
 
     static JsonNode toNode(Execution execution, @Nullable Object value) {
@@ -123,6 +147,10 @@ final class Values {
 
     static @Nullable Object getElement(Execution execution, @Nullable Object container, @Nullable Object key) {
         return fromNode(findElement(execution, container, key));
+    }
+
+    static @Nullable Object getElementWithWidth(Execution execution, @Nullable Object container, @Nullable Object key) {
+        return fromNodeWithWidth(findElement(execution, container, key));
     }
 
     static void setElement(

@@ -23,6 +23,8 @@ A salvage cannot rebuild the metadata of such a batch from the id index, as with
 
 **`copy_to`.** A later fix covers a value that a field or a dynamic template copies to `@timestamp`, at a path of up to 512 characters. Only in an index with such a mapping, the whole source is read once more; that was not measured.
 
+[connectors-3](connectors-3-time-of-an-id-that-looks-generated.md) extends all this to generated ids.
+
 **Not covered.** Writing a whole document again, as an import of a salvage does, is a new write.
 
 **Tests.** `EstimatedTimestampIT`, `SourceTimestampsTest`, and `OperationCopyTest`.

@@ -36,18 +36,9 @@ public record Operation(
         this(seqNo, type, explicitId, routing, version, previousSeqNo, requestId, itemIndex, NO_TIME);
     }
 
-    /** Returns the time from which a timestamp is estimated. A generated id has that of the first write. */
+    /** Returns the time from which a timestamp is estimated. That of an id is no substitute, because a client's id can look generated. */
     public long getWriteMillis() {
-        if (inheritedWriteMillis != NO_TIME) {
-            return inheritedWriteMillis;
-        }
-        GeneratedIds.ParsedId id = explicitId == null ? null : GeneratedIds.parseId(explicitId);
-        return (id == null ? requestId : id.requestId()).getTimestampMillis();
-    }
-
-    /** Returns the {@code inheritedWriteMillis} that gives a later operation on this id the same {@link #getWriteMillis}. */
-    public long getInheritableWriteMillis() {
-        return explicitId == null || GeneratedIds.parseId(explicitId) != null ? NO_TIME : getWriteMillis();
+        return inheritedWriteMillis != NO_TIME ? inheritedWriteMillis : requestId.getTimestampMillis();
     }
 
     public String getId() {

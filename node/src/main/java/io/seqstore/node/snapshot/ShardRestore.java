@@ -82,11 +82,9 @@ final class ShardRestore {
                             VersionType.EXTERNAL,
                             batch.getVersion(index));
                     byte[] source = reader.seek(batch, index).toByteArray();
-                    long writeMillis = storesWriteTimes
-                            ? batch.getOperation(index).getInheritableWriteMillis()
-                            : Operation.NO_TIME;
-                    if (writeMillis != Operation.NO_TIME && timestamps.findEstimableValue(source) != null) {
-                        item = item.withInheritedWriteMillis(writeMillis);
+                    if (storesWriteTimes && timestamps.findEstimableValue(source) != null) {
+                        item = item.withInheritedWriteMillis(
+                                batch.getOperation(index).getWriteMillis());
                     }
                     addDocument(new Document(item, source));
                 }

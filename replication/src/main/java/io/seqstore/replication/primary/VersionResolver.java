@@ -388,7 +388,7 @@ final class VersionResolver {
                 item.ifPrimaryTerm(),
                 item.versionType(),
                 item.version(),
-                inheritsWriteTime ? previous.getInheritableWriteMillis() : Operation.NO_TIME);
+                inheritsWriteTime ? previous.getWriteMillis() : Operation.NO_TIME);
     }
 
     private byte[] readSource(DocumentVersion live, @Nullable StagedOperation staged) {

@@ -210,13 +210,14 @@ class TimestampFieldTest extends LocalSearchTestBase {
     }
 
     @Test
-    void takesTheWriteTimeFromAGeneratedIdThatARestoreRepeats() throws IOException {
-        RequestId firstWrite = RequestId.generate(1_799_143_201_000L, new Random(1), 0, 1);
+    void takesNoWriteTimeFromAClientIdOfTheGeneratedForm() throws IOException {
+        RequestId otherRequest = RequestId.generate(1_700_000_000_000L, new Random(1), 0, 1);
         TestIndex shard = addShard();
-        shard.getHistory().setWriteTime(Instant.parse("2029-06-01T00:00:00Z").toEpochMilli());
-        shard.index(GeneratedIds.formatId(firstWrite, 0), "{\"@timestamp\":\"Jan  5 10:00:00\"}");
+        shard.getHistory().setWriteTime(1_799_143_201_000L);
+        shard.index(GeneratedIds.formatId(otherRequest, 0), "{\"@timestamp\":\"Jan  5 10:00:00\"}");
+        shard.index("web-01-bd35d6f900bc62b7", "{\"@timestamp\":\"Jan  5 10:00:00\"}");
 
-        assertThat(runSearch("{'query':" + DAY + "}").getTotalHits()).isOne();
+        assertThat(runSearch("{'query':" + DAY + "}").getTotalHits()).isEqualTo(2);
     }
 
     @Test

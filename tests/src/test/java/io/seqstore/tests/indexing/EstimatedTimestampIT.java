@@ -89,19 +89,25 @@ class EstimatedTimestampIT {
                     "{'job':[{'started_at':'noon'}]}",
                     "{'@timestamp':1799143200000}");
             rest.indexDocuments("logs", sources);
+            List<String> generatedIds = rest.sendRequest("POST /logs/_bulk?refresh=true "
+                            + "{'create':{}}\n{'@timestamp':'noon'}\n".repeat(DOCUMENT_COUNT))
+                    .findValuesAsText("_id");
             Map<String, Long> expected = fetchTimestamps("node-1");
 
             waitForNextMillisecond();
-            for (int id = 0; id < sources.size(); id++) {
+            for (String id : List.of("0", "1", "2", "3", generatedIds.getFirst())) {
                 rest.sendRequest("POST /logs/_update/" + id + "?refresh=true {'doc':{'seen':true}}");
             }
             assertTimestamps(expected);
 
-            rest.sendRequest("PUT /_snapshot/backup/first?wait_for_completion=true");
-            rest.sendRequest("DELETE /logs");
-            rest.sendRequest("POST /_snapshot/backup/first/_restore?wait_for_completion=true");
-            rest.sendRequest("POST /logs/_refresh");
-            assertTimestamps(expected);
+            for (String snapshot : List.of("/_snapshot/backup/first", "/_snapshot/backup/second")) {
+                rest.sendRequest("POST /logs/_forcemerge");
+                rest.sendRequest("PUT " + snapshot + "?wait_for_completion=true");
+                rest.sendRequest("DELETE /logs");
+                rest.sendRequest("POST " + snapshot + "/_restore?wait_for_completion=true");
+                rest.sendRequest("POST /logs/_refresh");
+                assertTimestamps(expected);
+            }
             assertThat(expected).containsEntry("3 ", 1_799_143_200_000_000_000L);
 
             rest.sendRequest("POST /logs/_update/0?refresh=true {'doc':{'event':{'time':'later'}}}");

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -45,6 +46,9 @@ final class DetachedCopies {
     private final Path root;
     private final Map<Long, Entry> entries = new ConcurrentSkipListMap<>();
     private final AtomicLong lastNumber = new AtomicLong();
+
+    /** What a failed {@link #addCopy} could not delete. The calls for one shard do not overlap. */
+    private final Map<ShardId, Path> incompleteDirectories = new ConcurrentHashMap<>();
 
     /** Deletes what an interrupted call of {@link #addCopy} or {@link #deleteCopy} left. */
     DetachedCopies(Disk disk, Path root) throws IOException {
@@ -116,6 +120,7 @@ final class DetachedCopies {
     /** Durably keeps the files {@code fileNames} of {@code source}, which the caller may then delete. */
     void addCopy(CopyDirectory source, List<String> fileNames, long historyId, RecordRange unflushedRange)
             throws IOException {
+        deleteIncompleteDirectory(unflushedRange.shardId());
         long number;
         Path path;
         do { // A start that could not read the root does not know its directories.
@@ -145,10 +150,19 @@ final class DetachedCopies {
                             .writeLong(unflushedRange.endPosition()));
             entries.put(number, new Entry(copy, unflushedRange));
         } catch (IOException e) {
-            disk.deleteRecursively(path);
+            incompleteDirectories.put(unflushedRange.shardId(), path);
+            deleteIncompleteDirectory(unflushedRange.shardId());
             throw e;
         }
         LOGGER.info("keeps the files of {} in {}, with sizeBytes={}", source.path(), path, sizeBytes);
+    }
+
+    private void deleteIncompleteDirectory(ShardId shardId) throws IOException {
+        Path path = incompleteDirectories.get(shardId);
+        if (path != null) {
+            disk.deleteRecursively(path);
+            incompleteDirectories.remove(shardId);
+        }
     }
 
     void deleteCopy(DetachedCopy copy) throws IOException {

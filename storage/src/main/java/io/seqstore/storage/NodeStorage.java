@@ -55,6 +55,9 @@ public final class NodeStorage implements CopyStorage, Closeable {
     /** The {@link #releasedShards} for which an attempt has failed. */
     private final Set<ShardId> undeletableShards = ConcurrentHashMap.newKeySet();
 
+    /** The {@link #releasedShards} whose files are already in a detached directory. */
+    private final Set<ShardId> detachedShards = ConcurrentHashMap.newKeySet();
+
     /** The shards whose directories were found at the start or created since, until they are deleted. */
     private final Set<ShardId> storedShards = ConcurrentHashMap.newKeySet();
 
@@ -182,6 +185,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
         context.unreadableShards.remove(shardId);
         releasedShards.remove(shardId);
         undeletableShards.remove(shardId);
+        detachedShards.remove(shardId);
         storedShards.remove(shardId);
     }
 
@@ -189,7 +193,10 @@ public final class NodeStorage implements CopyStorage, Closeable {
     public void detachCopy(ShardId shardId) throws IOException {
         releasedShards.add(shardId);
         try {
-            keepFiles(shardId);
+            if (!detachedShards.contains(shardId)) {
+                keepFiles(shardId);
+                detachedShards.add(shardId);
+            }
         } catch (IOException e) {
             undeletableShards.add(shardId);
             throw e;

@@ -194,6 +194,35 @@ class FailedCopyTest {
         assertThat(test.storage.isUnreadable(FAILED_SHARD_ID)).isTrue();
     }
 
+    /** The first fault prevents the deletion of the copy, and the second that of an incomplete detached directory. */
+    @ParameterizedTest
+    @CsvSource({"rename|delete, /data/copies", "sync|delete, /data/detached"})
+    void repeatedDetachKeepsOneDirectory(String operationPattern, String directory) throws IOException {
+        TestStorage test = createStorageWithFailedCopy();
+        Path root = TestStorage.ROOT.resolve(NodeStorage.DETACHED_DIRECTORY);
+        test.disk.setFaultHook((operation, path) -> {
+            if (operation.matches(operationPattern) && path.startsWith(directory)) {
+                throw new IOException("Structure needs cleaning");
+            }
+        });
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThatThrownBy(() -> test.storage.detachCopy(FAILED_SHARD_ID)).isInstanceOf(IOException.class);
+        }
+        assertThat(test.disk.listNames(root)).hasSize(1);
+
+        test.disk.setFaultHook((_, _) -> {});
+        test.storage.detachCopy(FAILED_SHARD_ID);
+        assertThat(test.disk.listNames(root)).hasSize(1);
+        assertThat(test.storage.listDetachedCopies()).hasSize(1);
+        assertThat(test.findFiles("manifest")).anyMatch(path -> path.startsWith(root));
+
+        StoredCopy nextCopy = test.storage.createCopy(FAILED_SHARD_ID, CopyModel.createEmptyState());
+        new CopyModel().writeStableBatches(test.storage, nextCopy, 5, test.random);
+        test.storage.detachCopy(FAILED_SHARD_ID);
+        assertThat(test.storage.listDetachedCopies()).hasSize(2);
+    }
+
     @Test
     void erasureFailsUntilAReleasedCopyIsGone() throws IOException {
         TestStorage test = createStorageWithUnreadableCopy("openForRead", "manifest");

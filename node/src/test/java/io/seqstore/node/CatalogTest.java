@@ -8,6 +8,7 @@ import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.wire.WireWriter;
@@ -36,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
@@ -316,6 +318,50 @@ class CatalogTest {
         }
     }
 
+    /** Otherwise its age would start only when it gets a policy. */
+    @Test
+    void confirmsTheRolloverOfAnIndexWithoutAPolicy() {
+        long indexId = createIndex("unmanaged", Map.of(LifecyclePolicy.UNCONFIRMED_DATE_KEY, "true"))
+                .indexId();
+
+        try (var _ = startLifecycleService()) {
+            waitUntil(metadata -> !metadata.getIndex(indexId)
+                    .settings()
+                    .getValues()
+                    .containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY));
+        }
+    }
+
+    @Test
+    void liftsTheFenceOfAnInterruptedDeletionIfTheSnapshotPolicyIsMissing() {
+        String json =
+                "{'policy':{'phases':{'delete':{'actions':{'wait_for_snapshot':{'policy':'missing'},'delete':{}}}}}}"
+                        .replace('\'', '"');
+        catalog.getMetadataAccess()
+                .commitChanges(_ -> List.of(new MetadataChange.PutEntry(
+                        LifecyclePolicy.ENTRIES.getKind(), "waiting", json, MetadataEntry.ANY_VERSION)));
+        IndexMetadata index = createIndex(
+                "fenced",
+                Map.of(
+                        LifecyclePolicy.POLICY_NAME_KEY,
+                        "waiting",
+                        LifecyclePolicy.START_DATE.key(),
+                        "1",
+                        IndexSettings.EXPIRY_FENCE_KEY,
+                        "true"));
+        assertThat(index.settings().isWriteBlocked()).isTrue();
+        AtomicBoolean hasFailed = new AtomicBoolean();
+
+        try (var _ = startLifecycleService(() -> {
+            hasFailed.set(true);
+            throw new StoreException(404, "resource_not_found_exception", "no such snapshot policy");
+        })) {
+            waitUntil(metadata -> !metadata.getIndex(index.indexId()).settings().isWriteBlocked());
+        }
+
+        assertThat(hasFailed).isTrue();
+    }
+
     @Test
     void startsTheAgeOfAnIndexWithItsRollover() {
         String name = "logs-age-confirmed";
@@ -389,6 +435,10 @@ class CatalogTest {
     }
 
     private static LifecycleService startLifecycleService() {
+        return startLifecycleService(Optional::empty);
+    }
+
+    private static LifecycleService startLifecycleService(Supplier<Optional<SnapshotEvidence>> evidenceSupplier) {
         return new LifecycleService(
                 node.getSettings().withValue(LifecycleService.POLL_INTERVAL.key(), "20ms"),
                 catalog,
@@ -398,7 +448,7 @@ class CatalogTest {
                 new RepositoryReader() {
                     @Override
                     public Optional<SnapshotEvidence> findEvidence(String policyName) {
-                        return Optional.empty();
+                        return evidenceSupplier.get();
                     }
 
                     @Override

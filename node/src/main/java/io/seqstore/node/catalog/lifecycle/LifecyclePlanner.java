@@ -68,17 +68,20 @@ final class LifecyclePlanner {
             return List.of(createDeletion(metadata, index, nowMillis));
         }
         Map<String, String> settings = index.settings().getValues();
+        boolean needsConfirmation =
+                settings.containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY) && !hasIsolatedShard(metadata, index);
         if (!settings.containsKey(LifecyclePolicy.POLICY_NAME_KEY)
                 && !settings.containsKey(ReplicaExpansion.SETTING_KEY)
                 && DataStreamLifecycle.findManagingLifecycle(metadata, index) == null) {
-            return List.of();
+            // The age counts for a policy that the index gets later.
+            return needsConfirmation ? List.of(new ConfirmDate()) : List.of();
         }
         List<Action> actions = new ArrayList<>();
         if (index.settings().getArchive() == null
                 && !ReplicaExpansion.planChanges(index, metadata).isEmpty()) {
             actions.add(new ExpandReplicas());
         }
-        if (settings.containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY) && !hasIsolatedShard(metadata, index)) {
+        if (needsConfirmation) {
             actions.add(new ConfirmDate());
         }
         if (index.settings().get(LifecyclePolicy.SKIP)) {

@@ -179,9 +179,13 @@ public final class IndexPlanner {
         return match.target() == Templates.Target.INDEX ? match.definition() : IndexDefinition.EMPTY;
     }
 
+    /** Omits the aliases that a template of an earlier release can have, because they would prevent every backing index. */
     public static IndexDefinition getDataStreamDefinition(ClusterMetadata metadata, String dataStreamName) {
-        return DATA_STREAM_DEFAULTS.withOverrides(
+        IndexDefinition definition = DATA_STREAM_DEFAULTS.withOverrides(
                 Templates.matchDataStreamTemplate(metadata, dataStreamName).definition());
+        return definition.aliases().isEmpty()
+                ? definition
+                : new IndexDefinition(definition.settings(), definition.resetKeys(), definition.mappings(), Map.of());
     }
 
     /** Plans a backing index that is not yet a member of its data stream, and returns its name. */

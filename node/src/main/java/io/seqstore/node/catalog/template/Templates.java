@@ -218,6 +218,27 @@ public final class Templates {
         });
     }
 
+    /** Returns the templates of data streams in {@code templateJsons} that have aliases, also through {@code componentJsons}. */
+    public static List<String> listAliasedDataStreamTemplates(
+            Map<String, String> templateJsons, Map<String, String> componentJsons) {
+        return templateJsons.entrySet().stream()
+                .filter(template -> {
+                    Header header = COMPOSABLE_HEADERS.parseValue(template.getValue());
+                    return header.dataStream != null
+                            && Stream.concat(
+                                            Stream.of(template.getValue()),
+                                            header.componentNames.stream()
+                                                    .map(name -> componentJsons.getOrDefault(name, "{}")))
+                                    .anyMatch(json -> !COMPONENTS
+                                            .parseValue(json)
+                                            .at("/template/aliases")
+                                            .isEmpty());
+                })
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+    }
+
     private static void rejectBrokenComposition(
             ClusterMetadata metadata,
             String name,

@@ -94,12 +94,23 @@ public record RestorePlan(
     }
 
     public List<String> listWarnings() {
-        return snapshot.hasMappingHistory()
-                ? List.of()
-                : List.of(
-                        "snapshot [" + snapshot.name()
-                                + "] is from a release before 0.3.0 and has only the latest mapping of each index, which now applies to all documents;"
-                                + " if a mapping changed after the first write, searches can match other documents than in the original");
+        List<String> warnings = new ArrayList<>();
+        if (!snapshot.hasMappingHistory()) {
+            warnings.add(
+                    "snapshot [" + snapshot.name()
+                            + "] is from a release before 0.3.0 and has only the latest mapping of each index, which now applies to all documents;"
+                            + " if a mapping changed after the first write, searches can match other documents than in the original");
+        }
+        List<String> templateNames = includeGlobalState
+                ? Templates.listAliasedDataStreamTemplates(
+                        snapshot.globalEntries().getOrDefault(Templates.COMPOSABLE.getKind(), Map.of()),
+                        snapshot.globalEntries().getOrDefault(Templates.COMPONENTS.getKind(), Map.of()))
+                : List.of();
+        if (!templateNames.isEmpty()) {
+            warnings.add(templateNames.size() + " index templates of data streams, such as [" + templateNames.getFirst()
+                    + "], have [aliases], which have no effect on a data stream");
+        }
+        return warnings;
     }
 
     /** Returns the aliases that the restore creates or extends. */

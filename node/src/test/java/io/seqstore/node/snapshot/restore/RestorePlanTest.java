@@ -15,6 +15,7 @@ import io.seqstore.node.catalog.name.AliasOptions;
 import io.seqstore.node.catalog.name.IndexGroup;
 import io.seqstore.node.catalog.name.IndexNames;
 import io.seqstore.node.catalog.template.IndexDefinition;
+import io.seqstore.node.catalog.template.Templates;
 import io.seqstore.node.snapshot.Snapshot;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The decisions of a restore, on the controller's state machine. */
 class RestorePlanTest {
@@ -86,6 +89,32 @@ class RestorePlanTest {
         assertThat(listMembers(STREAM)).containsExactly(restoredName, writeIndexName);
         assertThat(target.getMetadata().getIndex(restoredName).settings().get(LifecyclePolicy.ROLLOVER_DATE))
                 .isPositive();
+    }
+
+    /** Release 0.4.0 stored such templates. */
+    @ParameterizedTest
+    @ValueSource(strings = {"'template':{'aliases':{'all':{}}}", "'composed_of':['aliased']"})
+    void restoredTemplateWithAliasesCreatesDataStreams(String fields) {
+        Map<String, Map<String, String>> entries = Map.of(
+                Templates.COMPONENTS.getKind(),
+                Map.of("aliased", "{'template':{'aliases':{'all':{}}}}".replace('\'', '"')),
+                Templates.COMPOSABLE.getKind(),
+                Map.of(
+                        "streams", ("{'index_patterns':['s-*'],'data_stream':{}," + fields + "}").replace('\'', '"'),
+                        "plain", ("{'index_patterns':['p-*']," + fields + "}").replace('\'', '"')));
+        Snapshot snapshot = createSnapshot(List.of(), Map.of(), entries);
+        RestorePlan plan =
+                createRequest(snapshot, IndexRenaming.NONE).createPlan(snapshot, /* includeGlobalState= */ true);
+
+        plan.checkGlobalState(target.getMetadata());
+        plan.planGlobalState().forEach(this::commitChanges);
+        target.commitPlan(null, planner -> planner.createDataStream("s-1"));
+        target.commitPlan(null, planner -> planner.createIndex("p-1", IndexDefinition.EMPTY, _ -> true));
+
+        assertThat(listMembers("s-1")).hasSize(1);
+        assertThat(listMembers("all")).containsExactly("p-1");
+        assertThat(plan.listWarnings()).singleElement().asString().contains("[streams]", "[aliases]");
+        assertThat(createPlan(snapshot, IndexRenaming.NONE).listWarnings()).isEmpty();
     }
 
     @Test
@@ -174,6 +203,13 @@ class RestorePlanTest {
     }
 
     private static Snapshot createSnapshot(List<Snapshot.Index> indices, Map<String, IndexGroup> groups) {
+        return createSnapshot(indices, groups, Map.of());
+    }
+
+    private static Snapshot createSnapshot(
+            List<Snapshot.Index> indices,
+            Map<String, IndexGroup> groups,
+            Map<String, Map<String, String>> globalEntries) {
         return new Snapshot(
                 "snapshot",
                 "uuid",
@@ -182,7 +218,7 @@ class RestorePlanTest {
                 new Snapshot.Outcome(Snapshot.State.SUCCESS, 0, 0, null),
                 indices,
                 groups,
-                Map.of(),
+                globalEntries,
                 /* hasMappingHistory= */ true,
                 null);
     }

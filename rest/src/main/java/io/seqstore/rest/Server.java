@@ -6,6 +6,7 @@ import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.node.Node;
+import io.seqstore.node.admin.ReadinessQuery;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.WriteBlocks;
 import io.seqstore.node.catalog.lifecycle.Finalizer;
@@ -160,7 +161,12 @@ public final class Server implements AutoCloseable {
                 () -> waitForMembership(JOIN_TIMEOUT));
         health.register(router);
         FeatureLevelEndpoints.register(router, node.getController(), finalizer);
-        AllocationEndpoints.register(router, node.getController(), node.getAdminService(), certificates);
+        AllocationEndpoints.register(
+                router,
+                node.getController(),
+                node.getAdminService(),
+                certificates,
+                new ReadinessQuery(node.getPeers()));
         new WriteEndpoints(
                         catalog,
                         node.getWriteService(),

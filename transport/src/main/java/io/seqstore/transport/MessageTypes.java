@@ -76,6 +76,7 @@ public final class MessageTypes {
     public static final int HISTORY_DIGEST = declareType(47, FEATURE_LEVEL_0_3_0);
     public static final int OPERATIONS = declareType(48, FEATURE_LEVEL_0_3_0);
     public static final int NODE_STATISTICS = declareType(121, FEATURE_LEVEL_0_3_0);
+    public static final int READ_UNREACHABLE_PEERS = declareType(127, FEATURE_LEVEL_0_5_0);
     public static final int ANNOUNCE_CREDENTIALS = declareType(130, FEATURE_LEVEL_0_3_0);
     public static final int READ_CREDENTIAL_VERSIONS = declareType(131, FEATURE_LEVEL_0_3_0);
     public static final int READ_CERTIFICATE_EXPIRATION = declareType(132, FEATURE_LEVEL_0_4_0);

@@ -7,6 +7,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -71,12 +72,17 @@ public final class NodeReadiness {
     /** Returns whether {@code stoppedNodes} include every data node that is ready, although another would keep running. */
     public static boolean leavesOnlyUnreadyNodes(
             ClusterMetadata metadata, Set<String> stoppedNodes, long wallClockMillis) {
-        var remainingNodes = metadata.getNodes().stream()
-                .filter(node -> node.isLive() && node.descriptor().hasDataRole() && !stoppedNodes.contains(node.name()))
-                .toList();
+        List<String> remainingNodes = listRemainingNodes(metadata, stoppedNodes);
         return !remainingNodes.isEmpty()
-                && remainingNodes.stream()
-                        .allMatch(node -> findObstacle(metadata, node.name(), wallClockMillis) != null);
+                && remainingNodes.stream().allMatch(name -> findObstacle(metadata, name, wallClockMillis) != null);
+    }
+
+    /** Returns the live data nodes other than {@code stoppedNodes}. */
+    public static List<String> listRemainingNodes(ClusterMetadata metadata, Set<String> stoppedNodes) {
+        return metadata.getNodes().stream()
+                .filter(node -> node.isLive() && node.descriptor().hasDataRole() && !stoppedNodes.contains(node.name()))
+                .map(NodeMetadata::name)
+                .toList();
     }
 
     /** Relocations and surplus copies do not count, since health is green with them. */

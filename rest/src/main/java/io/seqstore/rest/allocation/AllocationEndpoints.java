@@ -13,11 +13,11 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.controller.allocation.AllocationExplainer;
-import io.seqstore.controller.allocation.NodeReadiness;
 import io.seqstore.controller.allocation.NodeSelector;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.state.Command;
 import io.seqstore.node.admin.AdminService;
+import io.seqstore.node.admin.ReadinessQuery;
 import io.seqstore.node.catalog.lifecycle.ReplicaExpansion;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
@@ -40,16 +40,26 @@ public final class AllocationEndpoints {
 
     private final AdminService admin;
     private final CertificateMonitor certificates;
+    private final ReadinessQuery readiness;
 
-    private AllocationEndpoints(ControllerClient controller, AdminService admin, CertificateMonitor certificates) {
+    private AllocationEndpoints(
+            ControllerClient controller,
+            AdminService admin,
+            CertificateMonitor certificates,
+            ReadinessQuery readiness) {
+        this.readiness = readiness;
         this.admin = admin;
         this.certificates = certificates;
         this.controller = controller;
     }
 
     public static void register(
-            Router router, ControllerClient controller, AdminService admin, CertificateMonitor certificates) {
-        var endpoints = new AllocationEndpoints(controller, admin, certificates);
+            Router router,
+            ControllerClient controller,
+            AdminService admin,
+            CertificateMonitor certificates,
+            ReadinessQuery readiness) {
+        var endpoints = new AllocationEndpoints(controller, admin, certificates, readiness);
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET,POST", "/_cluster/allocation/explain")
                 .acceptBody()
                 .acceptParameters("include_yes_decisions")
@@ -219,7 +229,7 @@ public final class AllocationEndpoints {
                         .toList())
                 .join();
         boolean keepsQuorum = remainingVoterCount > voters.size() / 2;
-        boolean keepsReadyNode = !NodeReadiness.leavesOnlyUnreadyNodes(metadata, nodeNames, System.currentTimeMillis());
+        boolean keepsReadyNode = readiness.keepsReadyNode(metadata, nodeNames).join();
         List<String> rejoinObstacles = certificates.listRejoinObstacles(metadata, nodeNames);
         ObjectNode body = Json.MAPPER
                 .createObjectNode()

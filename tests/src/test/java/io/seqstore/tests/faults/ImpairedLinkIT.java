@@ -140,6 +140,13 @@ class ImpairedLinkIT {
                             && client.get("/_health/ready").status() == 503);
             assertThat(getHealth.get()).isEqualTo("green");
             scenario.cluster.getClient(peers[1]).post("/single/_doc", document).requireSuccess();
+            waitUntil(
+                    "safe_to_stop reports the unready node",
+                    () -> !tryWrite.getAsBoolean()
+                            && controller
+                                    .get("/_cluster/safe_to_stop?nodes=" + primaryNode + "," + peers[1])
+                                    .text()
+                                    .contains("none of the remaining data nodes is ready"));
             scenario.healNetwork();
             scenario.waitForWritesWithoutWorkload();
             scenario.cluster.waitForGreen();

@@ -31,6 +31,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,10 @@ public final class Repository {
     private static final String INCREMENT_DIRECTORY = "increments";
     private static final String INCREMENT_SUFFIX = ".batches";
     private static final String ID_FILE_NAME = "repository.id";
+
+    /** In a bucket, a line for each snapshot, so that no listing decides which increments are unused. Release 0.4.0 adds no line. */
+    private static final String NAMES_KEY = "snapshots.names";
+
     private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Map<String, Monitors> MONITORS = new ConcurrentHashMap<>();
@@ -213,7 +219,7 @@ public final class Repository {
             try (BlobStore.Lock lock = acquireLock();
                     var snapshotLock = store.tryLockKey(getLockKey(name), /* isShared= */ false)) {
                 ClusterMetadata metadata = confirmedMetadata.get();
-                Set<String> otherNames = listSnapshotNamesTwice();
+                Set<String> otherNames = recordSnapshotNames(null, lock);
                 if (!otherNames.remove(validateName(name))) {
                     throw createMissingError(name);
                 }
@@ -275,6 +281,42 @@ public final class Repository {
     Set<String> listSnapshotNamesTwice() throws IOException {
         Set<String> names = new TreeSet<>(listSnapshotNames());
         names.addAll(listSnapshotNames());
+        return names;
+    }
+
+    /**
+     * Returns {@link #listKnownNames}, and stores them in {@link #NAMES_KEY}. The lock is confirmed as in
+     * {@link #replaceDescription}, so the write removes no name that a later holder has added.
+     *
+     * @param newName is stored too, before its description exists
+     */
+    private Set<String> recordSnapshotNames(@Nullable String newName, BlobStore.Lock lock) throws IOException {
+        if (!store.hasConditionalWrites()) {
+            return listSnapshotNamesTwice();
+        }
+        Set<String> names = new TreeSet<>();
+        store.updateBlob(NAMES_KEY, content -> {
+            names.addAll(listKnownNames(content));
+            lock.confirmOwnership();
+            return Stream.concat(names.stream(), Stream.ofNullable(newName))
+                    .collect(Collectors.joining("\n"))
+                    .getBytes(UTF_8);
+        });
+        return names;
+    }
+
+    /** @param recordedNames the content of {@link #NAMES_KEY}, which can have deleted snapshots */
+    private Set<String> listKnownNames(byte @Nullable [] recordedNames) throws IOException {
+        Set<String> names = listSnapshotNamesTwice();
+        String text = recordedNames == null ? "" : new String(recordedNames, UTF_8);
+        for (String name : text.lines().toList()) {
+            if (!names.contains(name) && VALID_NAME.matcher(name).matches()) {
+                long size = store.findSize(getSnapshotKey(name));
+                if (size >= 0 && size != SnapshotFile.TOMBSTONE_BYTES) {
+                    names.add(name);
+                }
+            }
+        }
         return names;
     }
 
@@ -360,6 +402,9 @@ public final class Repository {
     void beginSnapshot(Snapshot snapshot, BlobStore.Lock lock) throws IOException {
         runBlocking(() -> {
             store.createSharedLock(getLockKey(snapshot.name()));
+            if (store.hasConditionalWrites()) {
+                recordSnapshotNames(snapshot.name(), lock);
+            }
             // Without a condition on the write, one false look-up would overwrite a snapshot.
             boolean isListed =
                     !store.hasConditionalWrites() && listSnapshotNames().contains(snapshot.name());
@@ -404,7 +449,8 @@ public final class Repository {
     /** Marks {@code snapshot} as failed, after freeing its space: a full repository could not store the description. */
     void recordFailure(Snapshot snapshot, String reason, BlobStore.Lock lock, IOConsumer<Repository> lockVerifier)
             throws IOException {
-        Set<String> otherNames = listSnapshotNamesTwice();
+        Set<String> otherNames = callBlocking(() -> listKnownNames(
+                store.hasConditionalWrites() && store.findSize(NAMES_KEY) >= 0 ? store.readBlob(NAMES_KEY) : null));
         if (otherNames.remove(snapshot.name())) {
             try {
                 runBlocking(() -> {
@@ -542,7 +588,7 @@ public final class Repository {
         });
     }
 
-    String getLocation() {
+    public String getLocation() {
         return store.getLocation();
     }
 

@@ -1,6 +1,7 @@
 package io.seqstore.node.snapshot;
 
 import static io.seqstore.node.KnownBug.expectFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.Release;
@@ -73,10 +74,31 @@ class StoreFaultTest {
         scenario.checkSnapshots();
 
         scenario.model.faults.filterListings(key -> !key.contains("omitted"));
-        scenario.deleteSnapshot("b");
+        assertThat(scenario.takeSnapshot("c")).isTrue();
+        assertThat(scenario.deleteSnapshot("b")).isTrue();
+        assertThat(scenario.deleteSnapshot("c")).isTrue();
         scenario.model.faults.filterListings(_ -> true);
 
-        expectFailure("omitted-snapshot", scenario::checkSnapshots).hasMessageContaining(".batches");
+        scenario.checkSnapshots();
+        assertThat(scenario.deleteSnapshot("omitted")).isTrue();
+        assertThat(scenario.model.listFiles()).noneMatch(name -> name.endsWith(".batches"));
+    }
+
+    @Test
+    void deletionKeepsTheFilesOfAnOmittedSnapshotOfAnEarlierReleaseThatWasListedOnce() throws IOException {
+        Scenario scenario = new Scenario(new ArchiveModel(Kind.BUCKET, directory));
+        List.of("a", "b", "omitted").forEach(scenario::takeSnapshot);
+        scenario.repository.getStore().updateBlob("snapshots.names", _ -> new byte[0]);
+        assertThat(scenario.deleteSnapshot("a")).isTrue();
+
+        scenario.model.faults.filterListings(key -> !key.contains("omitted"));
+        assertThat(scenario.deleteSnapshot("b")).isTrue();
+        scenario.model.faults.filterListings(_ -> true);
+
+        scenario.checkSnapshots();
+        assertThat(scenario.repository.getStore().readBlob("snapshots.names"))
+                .asString(UTF_8)
+                .isEqualTo("b\nomitted");
     }
 
     @Test

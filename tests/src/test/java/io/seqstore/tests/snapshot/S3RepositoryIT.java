@@ -192,7 +192,10 @@ class S3RepositoryIT {
             assertThat(server.listObjects("cluster one/"))
                     .extracting(object -> object.key())
                     .containsExactly(
-                            "cluster one/lock", "cluster one/repository.id", "cluster one/snapshots/first.snapshot");
+                            "cluster one/lock",
+                            "cluster one/repository.id",
+                            "cluster one/snapshots.names",
+                            "cluster one/snapshots/first.snapshot");
             assertThat(server.listObjectsWithoutTombstones("cluster one/snapshots/"))
                     .isEmpty();
             assertThat(source.getClient().get(REPOSITORY + "/first").status()).isEqualTo(404);

@@ -84,7 +84,13 @@ public final class SnapshotService implements AutoCloseable {
         Peers peers = new Peers(node.getName(), node.getTransport(), node::getMetadata);
         identities = new RepositoryIdentities(peers, stores);
         tasks = new ShardTasks(peers, node.getLocalCopies(), node.getWriteService(), stores, node.getArchivedShards());
-        restores = new RestoreCoordinator(node, catalog, tasks, closure, this::openRepository);
+        restores = new RestoreCoordinator(
+                node,
+                catalog,
+                tasks,
+                closure,
+                this::openRepository,
+                location -> new Repository(stores.openStore(location)));
         scheduler = new SnapshotScheduler(this, metadataAccess, node.getName());
         scheduler.registerMetrics(node.getMetricsRegistry());
         archives = new ArchiveService(node, peers, catalog, this::openRepository);

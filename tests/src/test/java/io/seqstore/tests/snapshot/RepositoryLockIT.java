@@ -80,6 +80,27 @@ class RepositoryLockIT {
     }
 
     @Test
+    void abandonedRestoreDeletesItsPinInAnUnregisteredRepository() throws Exception {
+        try (TestCluster cluster = startCluster(1)) {
+            cluster.getClient().put("/logs/_doc/1", "{}").requireSuccess();
+            cluster.getClient().put(REPOSITORY + "/first" + WAIT, null).requireSuccess();
+            cluster.getClient().delete("/logs").requireSuccess();
+            cluster.getClient().put("/_cluster/drain/node-1", null).requireSuccess();
+            cluster.getClient().post(REPOSITORY + "/first/_restore").requireSuccess();
+            cluster.getClient().delete(REPOSITORY).requireSuccess();
+            cluster.killNodes("node-1");
+            assertThat(listFiles("restores", "")).hasSize(1);
+            cluster.startNodes("node-1");
+
+            waitUntil(
+                    "the index is deleted",
+                    () -> cluster.getClient().delete("/logs").isSuccessful());
+
+            waitUntil("the pin is deleted", () -> listFiles("restores", "").isEmpty());
+        }
+    }
+
+    @Test
     void mountIsPinnedUntilItIsDeleted() throws Exception {
         try (TestCluster cluster = TestCluster.builder(1)
                 .withSetting("path.repo", sharedDirectory.toString())

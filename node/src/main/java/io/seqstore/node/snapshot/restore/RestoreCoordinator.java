@@ -64,6 +64,7 @@ public final class RestoreCoordinator implements AutoCloseable {
     private final ShardTasks tasks;
     private final NodeClosure closure;
     private final IOFunction<String, Repository> repositoryOpener;
+    private final Function<String, Repository> locationOpener;
     private final Set<String> runningIds = ConcurrentHashMap.newKeySet();
 
     /** By restore id. A lock stays between the runs of its restore, until the entry is gone. */
@@ -78,13 +79,15 @@ public final class RestoreCoordinator implements AutoCloseable {
             Catalog catalog,
             ShardTasks tasks,
             NodeClosure closure,
-            IOFunction<String, Repository> repositoryOpener) {
+            IOFunction<String, Repository> repositoryOpener,
+            Function<String, Repository> locationOpener) {
         this.node = node;
         this.catalog = catalog;
         metadataAccess = catalog.getMetadataAccess();
         this.tasks = tasks;
         this.closure = closure;
         this.repositoryOpener = repositoryOpener;
+        this.locationOpener = locationOpener;
         PeriodicTasks.scheduleTask(scheduler, POLL_INTERVAL, this::resumeRestores);
     }
 
@@ -95,7 +98,12 @@ public final class RestoreCoordinator implements AutoCloseable {
         String id = UUID.randomUUID().toString();
         runningIds.add(id);
         try {
-            return startRun(id, new RestoreEntry(request, node.getName(), /* isCreating= */ true), repository, plan)
+            String pinLocation = usesPins(metadataAccess.getMetadata()) ? repository.getLocation() : null;
+            return startRun(
+                            id,
+                            new RestoreEntry(request, node.getName(), /* isCreating= */ true, pinLocation),
+                            repository,
+                            plan)
                     .whenComplete((_, _) -> runningIds.remove(id));
         } catch (IOException | RuntimeException failure) {
             runningIds.remove(id);
@@ -153,7 +161,7 @@ public final class RestoreCoordinator implements AutoCloseable {
                         planner.addChange(RestoreEntry.ENTRIES.createChange(
                                 planner.getMetadata(),
                                 id,
-                                new RestoreEntry(entry.request(), node.getName(), !isComplete)));
+                                new RestoreEntry(entry.request(), node.getName(), !isComplete, entry.pinLocation())));
                     });
         } catch (RuntimeException failure) {
             if (!isTransient(failure) || failure instanceof TakeoverException) {
@@ -241,17 +249,28 @@ public final class RestoreCoordinator implements AutoCloseable {
             closeLock(locks.remove(id));
             boolean mayHavePin = usesPins(metadata)
                     && RepositoryLocations.ENTRIES.findValue(metadata, request.repositoryName()) != null;
-            endRestore(
-                    id,
-                    mayHavePin
-                            ? new RestorePins(repositoryOpener.apply(request.repositoryName()), request.snapshotName())
-                            : null);
+            Repository registered = mayHavePin ? repositoryOpener.apply(request.repositoryName()) : null;
+            String pinLocation = entry.pinLocation();
+            if (pinLocation != null && (registered == null || !pinLocation.equals(registered.getLocation()))) {
+                deleteUnregisteredPin(id, pinLocation, request.snapshotName());
+            }
+            endRestore(id, registered == null ? null : new RestorePins(registered, request.snapshotName()));
             return CompletableFuture.completedFuture(null);
         }
         Repository repository = repositoryOpener.apply(request.repositoryName());
         // The global state was committed before the entry.
         return startRun(
                 id, entry, repository, request.createPlan(repository.readSnapshot(request.snapshotName()), false));
+    }
+
+    /** Tries once, because the store may be gone for good. */
+    private void deleteUnregisteredPin(String id, String location, String snapshotName) {
+        try {
+            new RestorePins(locationOpener.apply(location), snapshotName).deletePin(id);
+        } catch (IOException | StoreException failure) {
+            LOGGER.warn(
+                    "location [{}] can keep the pin of snapshot [{}]: {}", location, snapshotName, failure.toString());
+        }
     }
 
     /** A failure leaves the entry to the next poll. */

@@ -10,6 +10,7 @@
 
 **Cost.** A third transaction per rollover, which those of different streams share. The response waits up to 1 s for it. Not measured at scale.
 
-With 2,000 streams, rollovers ran at 278 a second against 385 in 0.4.0, in three alternating runs of all changes together.
+With 2,000 streams, rollovers ran at 278 a second against 385 in 0.4.0, in three alternating runs of all changes together. That is close to the ratio of two transactions to three.
+The third cannot join the switch, because it records that the primaries have applied the switch.
 
 **Test.** `ExpiryPlannerTest.ageStartsOnceIsolatedPrimariesKnowOfTheRollover` and `ExpirySimulationTest`, in whose model the node now stops after the switch; `CatalogTest.startsTheAgeOfAnIndexWithItsRollover`.

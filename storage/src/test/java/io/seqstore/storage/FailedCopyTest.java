@@ -3,6 +3,7 @@ package io.seqstore.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
@@ -77,6 +78,31 @@ class FailedCopyTest {
         test.storage.deleteCopy(FAILED_SHARD_ID);
         test.storage.flushAll();
         assertThat(test.findFiles(".wal")).hasSizeLessThanOrEqualTo(1);
+    }
+
+    /** Expected to fail. */
+    @Test
+    void deletionOnAFullDiskReleasesTheLogFiles() throws IOException {
+        TestStorage test = new TestStorage(1);
+        while (test.storage.getDurablePosition() < WAL_BYTES / 2) {
+            test.writeStableBatches(1);
+        }
+        long fullBytes = computeLogFileBytes(test);
+        test.disk.setFaultHook((operation, _) -> {
+            if (operation.equals("write")) {
+                throw new IOException("No space left on device");
+            }
+        });
+        assertThatThrownBy(() -> test.writeStableBatches(1)).isInstanceOf(IOException.class);
+
+        test.storage.deleteCopy(TestStorage.SHARD_ID);
+        var _ = catchThrowableOfType(IOException.class, () -> test.storage.runFlushes(0));
+
+        long remainingBytes = computeLogFileBytes(test);
+        assertThatThrownBy(
+                        () -> assertThat(remainingBytes).isLessThan(fullBytes / 2),
+                        "known bug full-log no longer shows")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.controller.allocation.AllocationExplainer;
+import io.seqstore.controller.allocation.NodeReadiness;
 import io.seqstore.controller.allocation.NodeSelector;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.state.Command;
@@ -230,10 +231,17 @@ public final class AllocationEndpoints {
                 .join();
         boolean keepsQuorum = remainingVoterCount > voters.size() / 2;
         boolean keepsReadyNode = readiness.keepsReadyNode(metadata, nodeNames).join();
+        List<String> unlinkedNodes = findUnlinkedNodes(metadata, nodeNames);
         List<String> rejoinObstacles = certificates.listRejoinObstacles(metadata, nodeNames);
         ObjectNode body = Json.MAPPER
                 .createObjectNode()
-                .put("safe", keepsQuorum && keepsReadyNode && obstacles.isEmpty() && rejoinObstacles.isEmpty());
+                .put(
+                        "safe",
+                        keepsQuorum
+                                && keepsReadyNode
+                                && unlinkedNodes.isEmpty()
+                                && obstacles.isEmpty()
+                                && rejoinObstacles.isEmpty());
         nodeNames.forEach(body.putArray("nodes")::add);
         ArrayNode reasons = body.put("keeps_controller_quorum", keepsQuorum)
                 .put("blocking_shard_count", obstacles.size())
@@ -245,8 +253,33 @@ public final class AllocationEndpoints {
         if (!keepsReadyNode) {
             reasons.add("none of the remaining data nodes is ready");
         }
+        if (!unlinkedNodes.isEmpty()) {
+            reasons.add("the remaining data nodes " + unlinkedNodes + " do not reach each other");
+        }
         obstacles.stream().limit(MAX_LISTED_SHARDS).forEach(reasons::add);
         return body;
+    }
+
+    /** Returns the two data nodes that would need their link and lack it, or none. A third could relay. Blocks. */
+    private List<String> findUnlinkedNodes(ClusterMetadata metadata, Set<String> stoppedNodes) {
+        List<String> remainingNodes = NodeReadiness.listRemainingNodes(metadata, stoppedNodes);
+        boolean needsLink = remainingNodes.size() == 2
+                && NodeReadiness.listRemainingNodes(metadata, Set.of()).size() > 2
+                && metadata.streamShardsOfNode(remainingNodes.getFirst())
+                        .anyMatch(
+                                shard -> remainingNodes.stream().allMatch(name -> shard.findAssignedCopy(name) != null)
+                                        && metadata.getIndex(shard.shardId().indexId())
+                                                        .settings()
+                                                        .getMinInSyncCopies()
+                                                > 1);
+        if (!needsLink) {
+            return List.of();
+        }
+        List<NodeAddress> addresses = remainingNodes.stream()
+                .map(name -> metadata.getNode(name).getAddress())
+                .toList();
+        // Every node answers this request, also one without a vote.
+        return controller.getVoterLinks().countMaxVotes(addresses).join() == 2 ? List.of() : remainingNodes;
     }
 
     private static String getNodeName(RestRequest request) {

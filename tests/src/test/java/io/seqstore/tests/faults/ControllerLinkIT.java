@@ -3,9 +3,12 @@ package io.seqstore.tests.faults;
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.http.JsonClient;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,27 @@ class ControllerLinkIT {
                             .asBoolean())
                     .isFalse();
             waitUntil("a follower can be stopped", () -> followers.stream().anyMatch(isSafeToStop));
+        }
+    }
+
+    @Test
+    void stopOfTheOnlyRelayBetweenTwoCopiesIsUnsafe() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            scenario.stopWorkload();
+            Supplier<JsonNode> fetchAnswer = () -> scenario.cluster
+                    .getClient("controller-1")
+                    .get("/_cluster/safe_to_stop?nodes=node-1")
+                    .requireSuccess();
+            BooleanSupplier isSafe = () -> fetchAnswer.get().required("safe").asBoolean();
+            waitUntil("node-1 can be stopped", isSafe);
+
+            scenario.blockBothWays("node-2", "node-3");
+
+            JsonNode answer = fetchAnswer.get();
+            assertThat(answer.required("safe").asBoolean()).isFalse();
+            assertThat(answer.required("reasons").toString()).contains("[node-2, node-3] do not reach each other");
+            scenario.healNetwork();
+            waitUntil("node-1 can be stopped again", isSafe);
         }
     }
 

@@ -5,24 +5,33 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.search.mapping.DateFormat;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Orders hits by their full timestamps. The server sorts a {@code date} by milliseconds, so finer digits come from the source. */
 record HitTimes(String timeField) {
     private record TimedHit(long millis, int submillisecondNanos, JsonNode hit) {}
 
+    private static final Pattern DECIMAL = Pattern.compile("-?\\d+\\.\\d+");
+
     private static final Comparator<TimedHit> ORDER =
             Comparator.comparingLong(TimedHit::millis).thenComparingInt(TimedHit::submillisecondNanos);
 
     /** Returns {@code Long.MIN_VALUE} for a hit of a descending sort that has no date. */
     static long getMillis(JsonNode hit) {
-        return TextNode.valueOf(SourceFields.formatValue(hit.at("/sort/0"))).asLong();
+        String text = SourceFields.formatValue(hit.at("/sort/0"));
+        // A double would round the fraction of a date_nanos up to the next millisecond.
+        return DECIMAL.matcher(text).matches()
+                ? new BigDecimal(text).setScale(0, RoundingMode.FLOOR).longValue()
+                : TextNode.valueOf(text).asLong();
     }
 
     /** Returns {@code hits} in ascending order. Equal timestamps keep their order. */

@@ -33,9 +33,13 @@ record FieldPath(String text, boolean isMetadata, List<String> names) {
         if (names.size() > MAX_DEPTH || names.contains("")) {
             return null;
         }
-        if (UNSUPPORTED_NAMES.contains(text)) {
-            throw StoreException.ofIllegalArgument("metadata field [" + text + "] is not supported in a pipeline");
-        }
+        rejectUnsupportedMetadata(text);
         return new FieldPath(text, !namesSource && METADATA_NAMES.contains(names.getFirst()), names);
+    }
+
+    static void rejectUnsupportedMetadata(String name) {
+        if (UNSUPPORTED_NAMES.contains(name)) {
+            throw StoreException.ofIllegalArgument("metadata field [" + name + "] is not supported in a pipeline");
+        }
     }
 }

@@ -81,19 +81,24 @@ public final class Pipeline {
         fields.rejectUnreadKeys();
     }
 
-    /** As the constructor, but also refuses an empty {@code on_failure}, which a pipeline stored by release 0.4.0 can have. */
+    /** As the constructor, but also refuses what a pipeline stored by release 0.4.0 can have without effect. */
     public static Pipeline compileNewDefinition(JsonNode definition) {
         Pipeline pipeline = new Pipeline(definition);
-        rejectEmptyHandlers(definition);
+        rejectIneffectiveOptions(definition);
         return pipeline;
     }
 
-    private static void rejectEmptyHandlers(JsonNode options) {
+    private static void rejectIneffectiveOptions(JsonNode options) {
         if (options.get("on_failure") instanceof ArrayNode handlers && handlers.isEmpty()) {
             throw JsonFields.createError("[on_failure] must have at least one processor");
         }
         for (String key : List.of("processors", "processor", "on_failure")) {
-            JsonFields.toElements(options.get(key)).forEach(step -> step.forEach(Pipeline::rejectEmptyHandlers));
+            for (JsonNode step : JsonFields.toElements(options.get(key))) {
+                step.forEach(Pipeline::rejectIneffectiveOptions);
+                if (step.has("script")) {
+                    Processors.rejectUnsupportedMetadata(step.get("script"));
+                }
+            }
         }
     }
 

@@ -90,6 +90,12 @@ final class Processors {
                 Script::compileCondition);
     }
 
+    static void rejectUnsupportedMetadata(JsonNode scriptOptions) {
+        compileScript(new JsonFields("script", scriptOptions), Script::compileScript)
+                .getAssignedKeys()
+                .forEach(FieldPath::rejectUnsupportedMetadata);
+    }
+
     private static <T> T compileScript(JsonFields options, BiFunction<String, JsonNode, T> compiler) {
         options.getChoice("lang", "painless");
         return compiler.apply(options.requireString("source"), IndexDefinition.getObject(options, "params"));

@@ -48,10 +48,16 @@ final class RequestWriter {
     private final Services services;
     private final RestRequest request;
     private final boolean isBulk;
-    private final Duration timeout;
+    private final Duration sliceTimeout;
+
+    /** What the writes before a redirect have left of {@link #sliceTimeout}. */
+    private Duration timeout;
 
     /** Null without the parameter {@code timeout}, since a bulk that creates many indices can need more than the default. */
-    private final @Nullable Duration resolutionTimeout;
+    private @Nullable Duration resolutionTimeout;
+
+    /** When {@link #timeout} ends. Each write sets it, since the resolution before it need not count. */
+    private long deadlineNanos;
 
     /** Later slices do not wait for these again. */
     private final Map<WriteTarget.Name, StoreException> timeoutFailures = new HashMap<>();
@@ -97,10 +103,9 @@ final class RequestWriter {
         this.services = services;
         this.request = request;
         this.isBulk = isBulk;
-        timeout = request.getRemainingTimeout(DEFAULT_TIMEOUT);
-        resolutionTimeout = request.getParameter("timeout") == null
-                ? null
-                : Duration.ofMillis(Math.max(timeout.toMillis(), WriteService.MIN_TIMEOUT_MILLIS));
+        sliceTimeout = request.getRemainingTimeout(DEFAULT_TIMEOUT);
+        timeout = sliceTimeout;
+        resolutionTimeout = computeResolutionTimeout();
         refresh = request.getChoiceParameter("refresh", "false", "true", "wait_for", "");
         minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         pinnedIndex = PinnedIndex.parseParameters(request);
@@ -109,6 +114,17 @@ final class RequestWriter {
                 ? null
                 : new PinVerifier(pinnedIndex.isResend(), services.getService, request, resolutionTimeout);
         request.getChoiceParameter("_source", "false");
+    }
+
+    private @Nullable Duration computeResolutionTimeout() {
+        return request.getParameter("timeout") == null
+                ? null
+                : Duration.ofMillis(Math.max(timeout.toMillis(), WriteService.MIN_TIMEOUT_MILLIS));
+    }
+
+    private void setTimeout(Duration value) {
+        timeout = value.isNegative() ? Duration.ZERO : value;
+        resolutionTimeout = computeResolutionTimeout();
     }
 
     /** Precedes {@link #writeItems}. A client that pins its index resends by itself, and must learn of a refusal to follow a rollover. */
@@ -129,6 +145,7 @@ final class RequestWriter {
 
     /** The result completes on a shard's thread, so its dependents must not block. */
     CompletableFuture<WriteResponse> writeItems(WriteItems items) {
+        setTimeout(sliceTimeout);
         if (pipelineRunner != null) {
             pipelineRunner.failAfterRefusal(items);
         }
@@ -205,6 +222,10 @@ final class RequestWriter {
             }
             convertBlockRefusals(items, results);
             return CompletableFuture.completedFuture(results);
+        }
+        // A hold has its own deadline.
+        if (heldClientType == null) {
+            setTimeout(Duration.ofNanos(deadlineNanos - System.nanoTime()));
         }
         return rewriteItems(
                 items, results, itemIndices, fetchMetadataWithinTimeout().whenComplete((_, failure) -> {
@@ -402,6 +423,7 @@ final class RequestWriter {
             pipelineRunner.deferLaterWrites(items);
         }
         boolean isHeld = heldClientType != null;
+        deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(shardTimeout);
         RequestTrace trace = request.getTrace();
         long startNanos = trace.getElapsedNanos();
         if (trace.getSpanNanos("prepare") == 0) {

@@ -168,7 +168,8 @@ final class TermsAggregation implements Aggregation {
         @Override
         public String getTypeName(FieldTypes types) {
             ValueType type = options.resolveFormat(types).getType();
-            if (maxDocumentCount > 0) {
+            // Clients have no type for rare decimals.
+            if (maxDocumentCount > 0 && !type.isFloatingPoint()) {
                 return type.isBinary() ? "srareterms" : "lrareterms";
             }
             return type.isBinary() ? "sterms" : type.isFloatingPoint() ? "dterms" : "lterms";

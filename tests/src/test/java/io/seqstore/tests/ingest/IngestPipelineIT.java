@@ -610,6 +610,8 @@ class IngestPipelineIT {
             {'enrich':{'field':'a'}} | [enrich]
             {'remove':{'exclude_field':['a']}} | [exclude_field]
             {'trim':{'field':'a','on_failure':[]}} | [on_failure]
+            {'script':{'source':'ctx._version = ctx.revision'}} | [_version]
+            {'foreach':{'field':'a','processor':{'script':{'source':'ctx._if_seq_no = 1'}}}} | [_if_seq_no]
             {'set':{'field':'a','value':1,'media_type':'text/plain'}} | media_type
             {'set':{'field':'a','value':'{{#b}}c{{/b}}'}} | {{#b}}
             {'drop':{'if':'ctx.a = 1'}} | [=]

@@ -204,6 +204,19 @@ class JavaClientEndpointsIT {
     }
 
     @Test
+    void decodesTheDecimalKeysOfRareTerms() throws IOException {
+        client.index(request -> request.index("rare").refresh(Refresh.True).withJson(readJson("{'a':[1.5,1.75]}")));
+
+        var response = client.search(
+                request -> request.index("rare").withJson(readJson("{'aggs':{'rare':{'rare_terms':{'field':'a'}}}}")),
+                JsonNode.class);
+
+        assertThat(response.aggregations().get("rare").dterms().buckets().array())
+                .extracting(bucket -> bucket.key())
+                .containsExactly(1.5, 1.75);
+    }
+
+    @Test
     void decodesBackgroundTasksAndSamples() throws IOException {
         client.index(
                 request -> request.index("background").refresh(Refresh.True).withJson(readJson("{'a':'b'}")));

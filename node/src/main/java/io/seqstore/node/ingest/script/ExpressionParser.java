@@ -259,6 +259,7 @@ final class ExpressionParser {
         if (!(target instanceof Element element) || (statements.isReadOnly && element.isInSource())) {
             throw tokens.createSyntaxError(operator);
         }
+        recordAssignedKey(element.container, element.key);
         return execution -> {
             Object container = element.container.evaluate(execution);
             Object key = Element.resolveIndex(container, element.key.evaluate(execution));
@@ -268,6 +269,12 @@ final class ExpressionParser {
             Values.setElement(execution, container, key, value);
             return Values.removeWidth(returnsPrevious ? previous : value);
         };
+    }
+
+    private void recordAssignedKey(Expression container, Expression key) {
+        if (container.equals(SOURCE) && key instanceof Constant(String name)) {
+            statements.assignedKeys.add(name);
+        }
     }
 
     private Expression parseBinary(int level) {
@@ -394,6 +401,9 @@ final class ExpressionParser {
         boolean isTyped = receiver.getStaticType() != StaticType.DEF;
         List<Expression> arguments = parseArguments(isTyped);
         Methods.Method method = requireMethod(name, arguments.size());
+        if (name.equals("put") || name.equals("putIfAbsent")) {
+            recordAssignedKey(receiver, arguments.getFirst());
+        }
         return new Typed(isTyped && !isNullSafe ? StaticType.ofMethod(name) : StaticType.DEF, execution -> {
             Object object = receiver.evaluate(execution);
             if (object == null) {

@@ -16,6 +16,7 @@ public final class Script {
     private final StatementParser.Statement body;
     private final int variableCount;
     private final boolean isReadOnly;
+    private final Set<String> assignedKeys;
 
     private Script(String source, JsonNode params, boolean isReadOnly) {
         this.isReadOnly = isReadOnly;
@@ -24,6 +25,7 @@ public final class Script {
             StatementParser parser = new StatementParser(source, params, constants, isReadOnly);
             body = parser.parseScript();
             variableCount = parser.getVariableCount();
+            assignedKeys = Set.copyOf(parser.assignedKeys);
         } catch (StackOverflowError _) {
             throw StoreException.ofIllegalArgument("a script is nested too deeply");
         }
@@ -37,6 +39,11 @@ public final class Script {
     public static Predicate<IngestDocument> compileCondition(String source, JsonNode params) {
         Script script = new Script(source, params, /* isReadOnly= */ true);
         return document -> Values.requireBoolean(script.runBody(document).returnValue);
+    }
+
+    /** Returns the keys of {@code ctx} that the script sets by a literal name. */
+    public Set<String> getAssignedKeys() {
+        return assignedKeys;
     }
 
     public void processDocument(IngestDocument document) {

@@ -40,6 +40,10 @@ final class StatementParser {
     }
 
     final boolean isReadOnly;
+
+    /** The keys of {@code ctx} that the script sets by a literal name. */
+    final Set<String> assignedKeys = new HashSet<>();
+
     private final Tokens tokens;
     private final ExpressionParser expressions;
     private final Map<String, Methods.Method> functions = new HashMap<>();

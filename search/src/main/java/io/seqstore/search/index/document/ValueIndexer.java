@@ -13,8 +13,10 @@ import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.NumericStrings;
 import io.seqstore.search.mapping.ZoneNames;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ final class ValueIndexer {
     private final DocumentSink sink;
     private final KeyedSink keyedSink;
     private final ValueEncoder ignoredPaths;
+    private final Set<String> lateIgnoredFields = new HashSet<>();
     private final ValueEncoder flattenedPaths;
     private final ValueEncoder untypedPaths;
     private final ValueEncoder undecidedObjects;
@@ -84,6 +87,9 @@ final class ValueIndexer {
         lastKeyedNode = null;
         lastUndecidedObject = null;
         ignoredReportCount = 0;
+        if (!lateIgnoredFields.isEmpty()) {
+            lateIgnoredFields.clear();
+        }
         hasTimestampObject = false;
         remainingValueBytes = EXTRA_VALUE_BYTES;
         this.sourceLength = sourceLength;
@@ -166,7 +172,12 @@ final class ValueIndexer {
     }
 
     void reportIgnored(String path) {
-        if (ignoredReportCount++ < MAX_IGNORED_REPORTS) {
+        reportIgnored(path, /* isField= */ false);
+    }
+
+    /** ES|QL takes the reports of a field as complete, and the mapping bounds their number, so one is made even past the limit. */
+    private void reportIgnored(String path, boolean isField) {
+        if (ignoredReportCount++ < MAX_IGNORED_REPORTS || (isField && lateIgnoredFields.add(path))) {
             ignoredPaths.encodeValue(
                     JsonScalar.ofString(PathResolver.truncatePath(path, PathResolver.MAX_PATH_LENGTH)));
         }
@@ -188,7 +199,7 @@ final class ValueIndexer {
             return;
         }
         if (!indexEstimate(node, value)) {
-            reportIgnored(node.path);
+            reportIgnored(node.path, /* isField= */ encoder != null);
         }
         if (encoder != null) {
             indexMultiFields(encoder, value);
@@ -393,7 +404,7 @@ final class ValueIndexer {
     private void indexMultiFields(ValueEncoder parent, JsonScalar value) {
         for (ValueEncoder multiField : parent.multiFields) {
             if (!encodeWithinLimit(multiField, value)) {
-                reportIgnored(multiField.field.name());
+                reportIgnored(multiField.field.name(), /* isField= */ true);
             }
             indexMultiFields(multiField, value);
         }

@@ -119,6 +119,18 @@ class OperationParserTest {
         assertThat(values).hasSizeBetween(40, 50).endsWith("_ignored=_source", "a#keyword=y");
     }
 
+    /** ES|QL relies on these reports to find the values that a keyword lacks. */
+    @Test
+    void reportsEachMappedFieldOncePastTheLimitOfIgnoredValues() {
+        String mapping = """
+                {'properties':{'a':{'type':'long'},'b':{'type':'long'},
+                 'c':{'type':'keyword','fields':{'short':{'type':'keyword','ignore_above':1}}}}}""";
+
+        List<String> values = parseQuoted(mapping, "{'a':[" + "'x',".repeat(2000) + "'x'],'b':['x','y'],'c':'xy'}");
+
+        assertThat(values).hasSize(1004).endsWith("_ignored=b", "c#keyword=xy", "_ignored=c.short");
+    }
+
     @Test
     void ignoresDeepPathsAndOversizedKeywords() {
         String source = "{'k':'" + "x".repeat(40_000) + "','a':" + "{'a':".repeat(900) + "1" + "}".repeat(901);

@@ -29,12 +29,33 @@ public final class Json {
             .maxStringLength(Integer.MAX_VALUE)
             .build());
 
-    /** The heap that a Jackson tree takes per byte of dense JSON. */
+    /** The heap that a Jackson tree takes per byte of dense JSON, unless it consists of tiny objects or arrays. */
     public static final int TREE_BYTES_PER_JSON_BYTE = 16;
+
+    /** The heap of an object node with its map and table, without the members. An array takes less. */
+    public static final int TREE_BYTES_PER_CONTAINER = 160;
 
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
     private Json() {}
+
+    /** Returns the heap that the tree of a JSON text takes at most. The text need not be valid. */
+    public static long estimateTreeBytes(byte[] json, int offset, int length) {
+        long containerCount = 0;
+        boolean isInString = false;
+        for (int position = offset; position < offset + length; position++) {
+            byte character = json[position];
+            if (character == '"') {
+                isInString = !isInString;
+            } else if (isInString) {
+                position += character == '\\' ? 1 : 0;
+            } else if (character == '{' || character == '[') {
+                containerCount++;
+            }
+        }
+        long denseBytes = (long) TREE_BYTES_PER_JSON_BYTE * length;
+        return Math.max(denseBytes, denseBytes / 2 + TREE_BYTES_PER_CONTAINER * containerCount);
+    }
 
     private static ObjectMapper createMapper(StreamReadConstraints readConstraints) {
         return new ObjectMapper(JsonFactory.builder()

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** A document in a pipeline. A number that no processor changes keeps its text. Not thread-safe. */
 public final class IngestDocument {
     private static final int BYTES_PER_NODE = 16;
+    private static final int BYTES_PER_MEMBER = 48;
 
     /** Bounds recursion. The limits of a stored document are checked on the output. */
     private static final int MAX_VALUE_DEPTH = 200;
@@ -47,6 +48,9 @@ public final class IngestDocument {
     private long addedBytes;
 
     private long measuredAddedBytes;
+
+    /** The heap of copied and parsed values, which stays reserved beside the scratch memory of each processor. */
+    private long addedTreeBytes;
 
     /** The results of the running {@code foreach} processors, which are not yet in the document. */
     private final Deque<JsonNode> detachedValues = new ArrayDeque<>(0);
@@ -259,7 +263,39 @@ public final class IngestDocument {
     }
 
     public void reserveScratchMemory(long byteCount) {
-        scratchReserver.accept(byteCount);
+        scratchReserver.accept(addedTreeBytes + byteCount);
+    }
+
+    /** Returns a copy of a value, after reserving its containers. It shares the scalars. */
+    public JsonNode copyValue(JsonNode value) {
+        reserveTreeBytes(measureContainerBytes(value));
+        return value.deepCopy();
+    }
+
+    /** As {@link #parseJson}, for the text of a value, whose own reservation covers a dense tree. */
+    JsonNode parseValue(byte[] text, boolean allowsDuplicateKeys) {
+        reserveTreeBytes(
+                Json.estimateTreeBytes(text, 0, text.length) - (long) Json.TREE_BYTES_PER_JSON_BYTE * text.length);
+        return parseJson(text, 0, text.length, allowsDuplicateKeys);
+    }
+
+    private void reserveTreeBytes(long byteCount) {
+        if (byteCount > 0) {
+            reserveScratchMemory(byteCount);
+            addedTreeBytes += byteCount;
+        }
+    }
+
+    private static long measureContainerBytes(JsonNode value) {
+        if (!value.isContainerNode()) {
+            return 0;
+        }
+        long byteCount = Json.TREE_BYTES_PER_CONTAINER
+                + (long) value.size() * (value.isObject() ? BYTES_PER_MEMBER : Long.BYTES);
+        for (JsonNode child : value) {
+            byteCount += measureContainerBytes(child);
+        }
+        return byteCount;
     }
 
     /** Throws once the processors have added too much. */

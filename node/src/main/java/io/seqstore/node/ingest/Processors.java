@@ -167,8 +167,8 @@ final class Processors {
         boolean ignoresEmpty = options.getBoolean("ignore_empty_value", false);
         Function<IngestDocument, JsonNode> valueSource = copiedPath == null
                 ? Template.compileValue(options.requireNode("value"))
-                : document ->
-                        (ignoresEmpty ? document.findValue(copiedPath) : document.requireValue(copiedPath)).deepCopy();
+                : document -> document.copyValue(
+                        ignoresEmpty ? document.findValue(copiedPath) : document.requireValue(copiedPath));
         return document -> {
             FieldPath path = target.apply(document);
             if (overrides || isAbsent(document.findValue(path))) {
@@ -278,9 +278,7 @@ final class Processors {
             }
             String text = IngestDocument.toText(document.requireValue(path));
             byte[] bytes = text.getBytes(UTF_8);
-            JsonNode parsed = text.isBlank()
-                    ? NullNode.instance
-                    : IngestDocument.parseJson(bytes, 0, bytes.length, allowsDuplicateKeys);
+            JsonNode parsed = text.isBlank() ? NullNode.instance : document.parseValue(bytes, allowsDuplicateKeys);
             if (!addsToRoot) {
                 document.setValue(target, parsed);
             } else if (parsed.isObject()) {

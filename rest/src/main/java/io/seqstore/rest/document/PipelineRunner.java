@@ -389,8 +389,8 @@ final class PipelineRunner {
             }
             boolean isUpdate = header.action() == WriteAction.UPDATE;
             // An update can also hold its [doc] as a string.
-            long treeBytes =
-                    (long) (Json.TREE_BYTES_PER_JSON_BYTE + (isUpdate ? Character.BYTES : 0)) * item.sourceLength();
+            long treeBytes = Json.estimateTreeBytes(item.source(), item.sourceOffset(), item.sourceLength())
+                    + (isUpdate ? (long) Character.BYTES * item.sourceLength() : 0);
             reserveWorkingMemory(treeBytes);
             if (!(IngestDocument.parseJson(item.source(), item.sourceOffset(), item.sourceLength(), false)
                     instanceof ObjectNode root)) {

@@ -303,7 +303,7 @@ public final class RestRequest {
     }
 
     private ObjectNode parseJsonBody(UnaryOperator<JsonParser> decorator) {
-        body.reserveMemory((long) TREE_BYTES_PER_JSON_BYTE * body.getLength());
+        body.reserveMemory(Json.estimateTreeBytes(body.getArray(), body.getOffset(), body.getLength()));
         return parseJsonObject(body.getArray(), body.getOffset(), body.getLength(), decorator);
     }
 
@@ -314,7 +314,8 @@ public final class RestRequest {
         int start = body.getOffset();
         while (start < end) {
             int lineEnd = body.findLineEnd(start);
-            body.reserveMemory(TREE_BYTES_PER_JSON_BYTE * (lineEnd - start + 8L));
+            body.reserveMemory(
+                    Json.estimateTreeBytes(body.getArray(), start, lineEnd - start) + 8L * TREE_BYTES_PER_JSON_BYTE);
             objects.add(parseJsonObject(body.getArray(), start, lineEnd - start, UnaryOperator.identity()));
             start = lineEnd + 1;
         }

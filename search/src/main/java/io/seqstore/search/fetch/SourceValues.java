@@ -53,7 +53,7 @@ public final class SourceValues {
 
     /** Returns the first value in a stored source. The tree is charged to {@code context} while it exists. */
     public @Nullable String findFirstText(byte[] source, QueryContext context) throws IOException {
-        long treeBytes = (long) Json.TREE_BYTES_PER_JSON_BYTE * source.length;
+        long treeBytes = Json.estimateTreeBytes(source, 0, source.length);
         context.reserveBytes(treeBytes);
         List<JsonNode> values = extractValues(Json.MAPPER.readTree(source));
         context.reserveBytes(-treeBytes);

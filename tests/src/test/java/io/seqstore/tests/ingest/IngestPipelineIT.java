@@ -512,6 +512,22 @@ class IngestPipelineIT {
         assertThat(heldResponse.findValuesAsText("status")).hasSize(1000).containsOnly("201");
     }
 
+    /** 16 times each source would fit, but its tree, or a copy of it, would not. */
+    @ParameterizedTest
+    @CsvSource({"2000000, 0", "700000, 1"})
+    void reservesTheTreeOfTinyNestedObjects(int sourceLength, int copyCount) {
+        String copy = "{'set':{'field':'copy','copy_from':'values'}},";
+        putPipeline("nested", copy.repeat(copyCount) + "{'remove':{'field':'values'}}")
+                .requireSuccess();
+        String element = "{\"a\":".repeat(10) + "1" + "}".repeat(10) + ",";
+
+        JsonResponse response = client.post(
+                "/nested/_doc?pipeline=nested",
+                "{\"values\":[" + element.repeat(sourceLength / element.length()) + "1]}");
+
+        assertThat(response.text()).contains("http.max_in_flight_bytes");
+    }
+
     @Test
     void resendsAHeldItemWithoutRunningItsPipelineAgain() {
         putPipeline(

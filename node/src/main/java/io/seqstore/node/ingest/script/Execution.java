@@ -257,7 +257,7 @@ final class Execution {
 
     private JsonNode copyIfShared(JsonNode value, Set<JsonNode> visited) {
         if (value.isContainerNode() && (constants.contains(value) || !visited.add(value))) {
-            return value.deepCopy();
+            return document.copyValue(value);
         }
         value.properties().forEach(member -> member.setValue(copyIfShared(member.getValue(), visited)));
         if (value instanceof ArrayNode array) {

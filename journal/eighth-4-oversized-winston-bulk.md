@@ -6,7 +6,7 @@
 
 **Cause.** The pipeline writes the items that fit, and the others get a refusal that the node never resends. winston resends the whole bulk, so the same prefix is stored each time.
 
-**Fix.** Each round of a held bulk releases the outputs of its stored items, and then continues with those that did not fit. It ends only if a round released nothing.
+**Fix.** Each round of a held bulk releases the outputs of its stored items, and then continues with those that did not fit. It ends only if a round finished no item.
 That alone failed for a pipeline that chooses an index with a final pipeline: the first outputs took all memory, and none could be finished. Such a pass now stops at an eighth of the limit.
 
 **Test.** `HeldBulkMemoryIT.bulkWhosePipelineOutputsExceedTheMemoryIsStoredOnce`, for both cases, each of which failed before its fix.

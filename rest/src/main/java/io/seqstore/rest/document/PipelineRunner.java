@@ -29,6 +29,7 @@ import io.seqstore.rest.http.RequestBody;
 import io.seqstore.rest.http.RestRequest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -86,7 +87,7 @@ final class PipelineRunner {
 
     private long reservedWorkingBytes;
 
-    /** The part of {@link #reservedBytes} that {@link #releaseStoredOutputs} can release. */
+    /** The part of {@link #reservedBytes} that the outputs of unfinished items take. */
     private long outputBytes;
 
     private long processingNanos;
@@ -153,13 +154,7 @@ final class PipelineRunner {
     /** Called once the items of a slice have their results, which need no source. */
     void finishSlice(WriteItems items, BulkResults results) {
         for (int itemIndex = 0; !upsertResults.isEmpty() && itemIndex < items.getItemCount(); itemIndex++) {
-            StoreException upsertResult =
-                    upsertResults.remove(items.getItem(itemIndex).source());
-            if (upsertResult != null
-                    && results.getOutcome(itemIndex) == WriteOutcome.FAILED
-                    && results.getFailure(itemIndex).getType().equals(DOCUMENT_MISSING_TYPE)) {
-                results.failItems(new int[] {itemIndex}, upsertResult);
-            }
+            applyUpsertResult(items, results, itemIndex);
         }
         upsertResults.clear();
         for (int itemIndex = 0;
@@ -185,19 +180,33 @@ final class PipelineRunner {
                 .orElse(earlierSliceRefusal);
     }
 
-    /** Releases the outputs of the stored items, so that a held bulk can process its other ones. Returns whether there were any. */
-    boolean releaseStoredOutputs(WriteItems items, BulkResults results) {
+    /** Releases the outputs that a held bulk needs no more, so that it can process the items at the ascending {@code resentIndices}. */
+    void releaseFinishedOutputs(WriteItems items, BulkResults results, int[] resentIndices) {
         long releasedBytes = 0;
+        outputBytes = 0;
         for (int itemIndex = 0; itemIndex < items.getItemCount(); itemIndex++) {
-            if (results.getOutcome(itemIndex) != WriteOutcome.FAILED) {
-                upsertResults.remove(items.getItem(itemIndex).source());
-                releasedBytes += items.dropOutput(itemIndex);
+            int length = items.getOutputLength(itemIndex);
+            if (Arrays.binarySearch(resentIndices, itemIndex) >= 0) {
+                outputBytes += length;
+            } else if (length > 0 && !results.isBlockRefusal(itemIndex)) {
+                // A later round can still defer and resend an item that a block has refused.
+                applyUpsertResult(items, results, itemIndex);
+                items.dropOutput(itemIndex);
+                releasedBytes += length;
             }
         }
         request.getBody().releaseMemory(releasedBytes);
         reservedBytes -= releasedBytes;
-        outputBytes -= releasedBytes;
-        return releasedBytes > 0;
+    }
+
+    private void applyUpsertResult(WriteItems items, BulkResults results, int itemIndex) {
+        StoreException upsertResult =
+                upsertResults.remove(items.getItem(itemIndex).source());
+        if (upsertResult != null
+                && results.getOutcome(itemIndex) == WriteOutcome.FAILED
+                && results.getFailure(itemIndex).getType().equals(DOCUMENT_MISSING_TYPE)) {
+            results.failItems(new int[] {itemIndex}, upsertResult);
+        }
     }
 
     /** Fails {@code items} if a pipeline has refused an item of an earlier slice. */

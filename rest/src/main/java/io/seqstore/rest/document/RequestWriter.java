@@ -151,7 +151,8 @@ final class RequestWriter {
         }
         return resolveAndWrite(items, services.catalog.getMetadataAccess().getMetadata())
                 .thenCompose(results -> redirectRefusedItems(items, results))
-                .thenCompose(results -> resendUnappliedItems(items, results, MIN_RESEND_DELAY_MILLIS))
+                .thenCompose(
+                        results -> resendUnappliedItems(items, results, items.getItemCount(), MIN_RESEND_DELAY_MILLIS))
                 .thenCompose(results -> pinVerifier == null
                         ? CompletableFuture.completedFuture(results)
                         : pinVerifier.verifyRefusals(items, results))
@@ -252,7 +253,7 @@ final class RequestWriter {
 
     /** Each round resolves the targets and selects the shards again. The body stays charged to the request's memory budget. */
     private CompletableFuture<BulkResults> resendUnappliedItems(
-            WriteItems items, BulkResults results, long delayMillis) {
+            WriteItems items, BulkResults results, int lastItemCount, long delayMillis) {
         if (heldClientType != null) {
             RejectionPolicy.rejectPartialDeferrals(items, results, heldClientType);
             // After a partial write, a refusal makes this client store duplicates. A late answer does so only if it
@@ -274,10 +275,14 @@ final class RequestWriter {
         if (itemIndices.length == 0) {
             return CompletableFuture.completedFuture(results);
         }
-        boolean hasReleasedMemory = pipelineRunner != null && pipelineRunner.releaseStoredOutputs(items, results);
+        if (pipelineRunner != null) {
+            pipelineRunner.releaseFinishedOutputs(items, results, itemIndices);
+        }
         boolean lacksOnlyMemory = Arrays.stream(itemIndices)
                 .allMatch(index -> results.getFailure(index).getType().equals(PipelineRunner.OVERSIZED_TYPE));
-        if (lacksOnlyMemory ? !hasReleasedMemory : !request.getBody().tryHoldMemory()) {
+        if (lacksOnlyMemory
+                ? itemIndices.length == lastItemCount
+                : !request.getBody().tryHoldMemory()) {
             return CompletableFuture.completedFuture(results);
         }
         failedShards.clearUnappliedFailures();
@@ -289,8 +294,8 @@ final class RequestWriter {
                 .thenCompose(_ -> request.renewAuthorization())
                 .thenApply(_ -> services.catalog.getMetadataAccess().getMetadata());
         return rewriteItems(items, results, itemIndices, metadata)
-                .thenCompose(merged ->
-                        resendUnappliedItems(items, merged, Math.min(2 * delayMillis, MAX_RESEND_DELAY_MILLIS)));
+                .thenCompose(merged -> resendUnappliedItems(
+                        items, merged, itemIndices.length, Math.min(2 * delayMillis, MAX_RESEND_DELAY_MILLIS)));
     }
 
     /** Writes the items at {@code itemIndices} to the indices that their names have in {@code metadata}, and replaces their results. */

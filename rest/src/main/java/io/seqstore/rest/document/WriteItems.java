@@ -145,14 +145,17 @@ final class WriteItems {
         setItem(itemIndex, admitItem(new Item(header, source, 0, source.length, isProcessed, null)));
     }
 
-    /** Drops the output of a pipeline, for an item that is not repeated. Returns its length, or 0 if the source is in the body. */
-    int dropOutput(int itemIndex) {
+    /** Drops the output of a pipeline, for an item that is not repeated. */
+    void dropOutput(int itemIndex) {
         Item item = items.get(itemIndex);
-        if (item.source == body) {
-            return 0;
-        }
         setItem(itemIndex, new Item(item.header, body, 0, 0, item.isProcessed, item.failure));
-        return item.sourceLength;
+    }
+
+    /** Returns 0 if the item's source is in the body. */
+    @SuppressWarnings("ReferenceEquality")
+    int getOutputLength(int itemIndex) {
+        Item item = items.get(itemIndex);
+        return item.source == body ? 0 : item.sourceLength;
     }
 
     /** The item keeps its source, so that {@link #renewTargets} can repeat it. An earlier failure stays. */

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.lucene.util.IOUtils;
@@ -275,6 +276,28 @@ class HeldBulkMemoryIT {
                             .path("count")
                             .asInt())
                     .isEqualTo(850);
+        }
+    }
+
+    /** The outputs of the conflicts exceed what one pass of a redirecting pipeline may produce. */
+    @Test
+    void resentBulkContinuesAfterItsConflicts() throws Exception {
+        try (TestCluster cluster = startSmallNode()) {
+            JsonClient client = cluster.getClient().withHeader("x-elastic-client-meta", JAVA_METADATA);
+            Map<String, Object> redirect = Map.of("set", Map.of("field", "_index", "value", "logs"));
+            client.put("/_ingest/pipeline/redirect", Map.of("processors", List.of(redirect)))
+                    .requireSuccess();
+            List<String> items = IntStream.range(0, 600)
+                    .mapToObj(id -> "{\"create\":{\"_id\":\"" + id + "\"}}\n{\"text\":\"" + "x".repeat(4000) + "\"}\n")
+                    .toList();
+            String path = "/source/_bulk?pipeline=redirect";
+            client.post(path, String.join("", items.subList(0, 400))).requireSuccess();
+
+            List<String> statuses =
+                    client.post(path, String.join("", items)).requireSuccess().findValuesAsText("status");
+
+            assertThat(statuses.subList(0, 400)).containsOnly("409");
+            assertThat(statuses.subList(400, 600)).containsOnly("201");
         }
     }
 

@@ -24,7 +24,7 @@ Rejected: a higher `http.max_in_flight_read_bytes`, or a `filter_path`, changes 
 `RequestMemoryIT`, `MetadataChangeIT`, `SilenceMonitorTest`, `TransportTest` and `StalledThreadIT` keep their deadlines: the code under test has no injectable clock, and shows no count of its waits.
 They passed 10, 8, 20, 20 and 5 runs on one core beside a busy loop. There the three bulks of `RequestMemoryIT` took at most 22 s together, and each may take 30 s.
 
-`ImpairedLinkIT#nodeBehindSlowLinks*` failed on that core. Its six nodes reported overload, which excuses slow links (open-35), so it needs spare processors. It is unchanged.
+`ImpairedLinkIT#nodeBehindSlowLinks*` failed on that core. Its data nodes reported overload, which excuses slow links (open-35), so it needs spare processors. It is unchanged.
 
 ## Expected failures
 

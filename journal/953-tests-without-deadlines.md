@@ -4,7 +4,7 @@ This continues [950](950-general-and-restored-tests.md). No product code changed
 
 ## `LargePageIT`
 
-It again accepts no truncated page, with the heap, limits, pages and pauses of 0.4.0. Its fault agent extends the grace period of unread responses to hours, so no pause can cause an eviction.
+It again accepts no truncated page, with the heap, limits, pages and pauses of 0.4.0. Its fault agent extends the grace period of unread responses to hours, so a starved client causes no eviction.
 `HttpConnectionTest` checks that period and the one of a drain on a frozen clock. With periods of 1,999 ms, its three tests fail.
 
 Rejected: a higher `http.max_in_flight_read_bytes`, or a `filter_path`, changes the workload. A limit on the number of evictions is still a race.

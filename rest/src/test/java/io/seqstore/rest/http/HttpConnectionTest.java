@@ -141,10 +141,13 @@ class HttpConnectionTest {
                 LastHttpContent.EMPTY_LAST_CONTENT);
     }
 
+    /** A single large step would be a pause of the node, which does not count towards the grace period of a response. */
     private void advanceMillis(long millis) {
-        for (EmbeddedChannel channel : channels) {
-            channel.advanceTimeBy(millis, MILLISECONDS);
-            channel.runPendingTasks();
+        for (long step = 0; step < millis; step++) {
+            for (EmbeddedChannel channel : channels) {
+                channel.advanceTimeBy(1, MILLISECONDS);
+                channel.runPendingTasks();
+            }
         }
     }
 }

@@ -25,8 +25,8 @@ class LargePageIT {
     private static final int CLIENT_COUNT = 10;
 
     /**
-     * The coordinator pauses, as in a long collection, while its requests are being answered. No page may be truncated. The pauses would
-     * count towards the grace period of unread responses, so that is extended here, and {@code HttpConnectionTest} checks it.
+     * The coordinator pauses, as in a long collection, while its requests are being answered. No page may be truncated. A slow machine
+     * could exceed the grace period of unread responses, so that is extended here, and {@code HttpConnectionTest} checks it.
      */
     @Test
     void servesOrRefusesEveryPageAndAnswersSmallRequests(@TempDir Path directory) throws Exception {

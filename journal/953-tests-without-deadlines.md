@@ -26,6 +26,9 @@ They passed 10, 8, 20, 20 and 5 runs on one core beside a busy loop. There the t
 
 `ImpairedLinkIT#nodeBehindSlowLinks*` failed on that core. Its data nodes reported overload, which excuses slow links (open-35), so it needs spare processors. It is unchanged.
 
+`ImpairedLinkIT#restartedCopy*` failed there in two ways. Its wait for six nodes could count the killed processes, so that its 10 s began before their successors had started; it now waits for their absence first.
+And the promotion follows the join after 6 s with spare processors, but after 7 to 9 s on that core, so the limit of 10 s has little slack. That limit is unchanged.
+
 ## Expected failures
 
 | Id | Test | Limit |

@@ -173,6 +173,8 @@ class ImpairedLinkIT {
             } else {
                 scenario.killNodes(peers);
             }
+            // Otherwise the stopped processes could satisfy the wait for the new ones.
+            controller.get("/_cluster/health?wait_for_nodes=4&timeout=60s").requireSuccess();
             scenario.blockBothWays(primaryNode, peers);
             scenario.launchNodes(peers);
             controller.get("/_cluster/health?wait_for_nodes=6&timeout=60s").requireSuccess();

@@ -14,7 +14,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives node states from heartbeats and closed connections. Time is counted in ticks of the controller's own thread,
+ * Derives node states from heartbeats, their metadata versions and closed connections. Time is counted in ticks of the controller's own thread,
  * so a controller that is paused or starved of CPU does not blame the nodes. A node that reports load gets more time once
  * heartbeats of loaded nodes have been late. Deterministic and not thread-safe.
  */
@@ -27,6 +27,9 @@ public final class FailureDetector {
     /** A loaded node gets the time that the latest one in this many loaded nodes needs, since its own first pause has no precedent. */
     private static final int LATE_NODE_DIVISOR = 10;
 
+    /** A loaded node can take long to apply one large change of the metadata. */
+    private static final int LOADED_STALENESS_FACTOR = 4;
+
     private static final class Observation {
         final long incarnation;
         final AdaptiveTimeout delays = new AdaptiveTimeout();
@@ -35,6 +38,11 @@ public final class FailureDetector {
 
         @Nullable
         Heartbeat heartbeat;
+
+        /** The metadata version that the node last reported, and when it was last current, advanced or was silent. */
+        long metadataVersion;
+
+        long progressAtMillis;
 
         long highestLogPosition;
         long submittedLogPosition;
@@ -47,6 +55,7 @@ public final class FailureDetector {
         Observation(long incarnation, long nowMillis) {
             this.incarnation = incarnation;
             heardAtMillis = nowMillis;
+            progressAtMillis = nowMillis;
         }
 
         boolean isLoaded() {
@@ -105,6 +114,7 @@ public final class FailureDetector {
         boolean wasCutOff = isMajoritySilent(metadata);
         for (Observation observation : observations.values()) {
             observation.submittedLogPosition = 0;
+            observation.progressAtMillis = nowMillis;
             observation.heardAtMillis = wasCutOff ? nowMillis : observation.heardAtMillis;
             observation.heartbeat = wasCutOff ? null : observation.heartbeat;
         }
@@ -113,6 +123,8 @@ public final class FailureDetector {
     /** Returns the commands that bring the node states in {@code metadata} in line with the observations. */
     public List<Command> computeStateChanges(ClusterMetadata metadata) {
         long minTimeoutMillis = isMajoritySilent(metadata) ? getMaxTimeoutMillis() : timeoutMillis;
+        updateMetadataProgress(metadata);
+        boolean isMajorityStale = isMajorityStale(metadata);
         List<Command> commands = new ArrayList<>();
         for (NodeMetadata node : metadata.getNodes()) {
             Observation observation = getObservation(node.name(), node.incarnation());
@@ -121,7 +133,9 @@ public final class FailureDetector {
                     ? Math.clamp(computeLoadedTimeoutMillis(observation), minTimeoutMillis, getMaxTimeoutMillis())
                     : minTimeoutMillis;
             NodeState state = node.state();
-            if (observation.disconnected || silenceMillis > absenceTimeoutMillis) {
+            if (observation.disconnected
+                    || silenceMillis > absenceTimeoutMillis
+                    || (isStale(observation) && !isMajorityStale)) {
                 state = NodeState.ABSENT;
             } else if (observation.heartbeat != null && silenceMillis <= timeoutMillis / 2) {
                 state = observation.heartbeat.stopping() ? NodeState.STOPPING : NodeState.LIVE;
@@ -166,6 +180,38 @@ public final class FailureDetector {
             }
         }
         return commands;
+    }
+
+    private void updateMetadataProgress(ClusterMetadata metadata) {
+        for (Observation observation : observations.values()) {
+            long version = observation.heartbeat == null
+                    ? 0
+                    : observation.heartbeat.witness().metadataVersion();
+            if (version == 0
+                    || version != observation.metadataVersion
+                    || version >= metadata.getVersion()
+                    || nowMillis - observation.heardAtMillis > timeoutMillis) {
+                observation.progressAtMillis = nowMillis;
+            }
+            observation.metadataVersion = version;
+        }
+    }
+
+    /** Such a node learns of no promotion and of no change of an in-sync set, so it cannot serve as a primary. */
+    private boolean isStale(Observation observation) {
+        return nowMillis - observation.progressAtMillis
+                > (observation.isLoaded() ? LOADED_STALENESS_FACTOR : 1) * getMaxTimeoutMillis();
+    }
+
+    private boolean isMajorityStale(ClusterMetadata metadata) {
+        int staleSurplus = 0;
+        for (NodeMetadata node : metadata.getNodes()) {
+            Observation observation = getObservation(node.name(), node.incarnation());
+            if (!observation.disconnected && nowMillis - observation.heardAtMillis <= timeoutMillis) {
+                staleSurplus += nowMillis - observation.progressAtMillis > timeoutMillis ? 1 : -1;
+            }
+        }
+        return staleSurplus > 0;
     }
 
     private long getMaxTimeoutMillis() {

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.NodeState;
 import io.seqstore.controller.allocation.PlacementRule;
 import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.Heartbeat;
 import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.ControllerState;
 import io.seqstore.controller.state.Planner;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +25,9 @@ class FailureDetectorTest {
     private final Planner planner = new Planner(PlacementRule.DEFAULT);
     private ControllerState state = ControllerState.EMPTY;
     private boolean loaded;
+
+    /** The nodes that receive no metadata, with their last version. */
+    private final Map<String, Long> staleVersions = new HashMap<>();
 
     @BeforeEach
     void registerNodes() {
@@ -100,6 +106,51 @@ class FailureDetectorTest {
         assertThat(advanceTime(1_600, "a", "b")).containsExactly("c");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 6000", "true, 24000"})
+    void nodeThatReceivesNoMetadataIsAbsentUntilItDoes(boolean isLoaded, long timeoutMillis) {
+        loaded = isLoaded;
+        stopMetadata("c");
+
+        assertThat(advanceTime(timeoutMillis, "a", "b", "c")).isEmpty();
+        assertThat(advanceTime(200, "a", "b", "c")).containsExactly("c");
+        assertThat(advanceTime(60_000, "a", "b", "c")).containsExactly("c");
+        staleVersions.clear();
+        assertThat(advanceTime(100, "a", "b", "c")).isEmpty();
+    }
+
+    @Test
+    void nodeThatIsBehindButAdvancesStaysLive() {
+        for (int round = 0; round < 5; round++) {
+            stopMetadata("c");
+            assertThat(advanceTime(5_000, "a", "b", "c")).isEmpty();
+        }
+    }
+
+    @Test
+    void metadataThatMostNodesLackIsTheFaultOfTheController() {
+        stopMetadata("b", "c");
+
+        assertThat(advanceTime(60_000, "a", "b", "c")).isEmpty();
+    }
+
+    @Test
+    void timeOfSilenceDoesNotCountAsAWaitForMetadata() {
+        stopMetadata("c");
+        assertThat(advanceTime(60_000, "a", "b")).containsExactly("c");
+
+        assertThat(advanceTime(100, "a", "b", "c")).isEmpty();
+    }
+
+    /** Commits a version that {@code nodeNames} do not receive. */
+    private void stopMetadata(String... nodeNames) {
+        for (String name : nodeNames) {
+            staleVersions.put(name, state.getMetadata().getVersion());
+        }
+        long incarnation = state.getMetadata().getNode("a").incarnation();
+        commitCommands(List.of(new Command.SetNodeState("a", incarnation, NodeState.ABSENT)));
+    }
+
     /** Sends heartbeats from {@code senders} at every tick, and returns the absent nodes. */
     private List<String> advanceTime(long millis, String... senders) {
         for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += FailureDetector.TICK_MILLIS) {
@@ -111,7 +162,12 @@ class FailureDetectorTest {
                                 state.getMetadata().getNode(name).incarnation(),
                                 false,
                                 0,
-                                ClusterWitness.NONE,
+                                new ClusterWitness(
+                                        "cluster",
+                                        staleVersions.getOrDefault(
+                                                name, state.getMetadata().getVersion()),
+                                        0,
+                                        0),
                                 loaded));
             }
             commitCommands(detector.computeStateChanges(state.getMetadata()));

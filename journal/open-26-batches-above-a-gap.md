@@ -10,5 +10,7 @@ The writes of the discarded batches wait, which slows their primaries. No messag
 **Cost.** More resends after a loss under heavy load; not measured. Without a gap, one comparison per message.
 
 **Not covered.** A replica without a gap holds batches while another copy delays the global checkpoint. Discarding those would remove healthy copies, so only the primaries limit them.
+Nine attempts to end a replica with 256 MB that way failed. They paused one copy under bulks of incompressible documents, on 4 to 14 nodes, some with primaries of up to 4 GB or without a controller quorum. The primaries answered 429 first.
+With 9 and 14 nodes that each held every shard, some needed up to five full collections, so more primaries could still succeed.
 
 **Tests.** `GapBacklogScenarioTest`. The fixed seeds of `SimulationTest` also passed once with a limit of one byte.

@@ -7,5 +7,6 @@
 **Fix.** Scrolls and points in time are [charged](segments-4-scrolls-retain-deletions.md) for their version.
 
 **Not covered.** The columns that a running search derives from a superseded version are not charged to it. They are released when it ends.
+Four attempts to end a node with 256 MB that way failed, without a full collection: 64 clients aggregated eight keywords with 20 values each during continuous writes, on 8 and 32 processors.
 
 **Test.** `SearchMemoryAccountingTest.viewReportsWhatLaterVersionsReplace`.

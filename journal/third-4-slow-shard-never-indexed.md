@@ -17,4 +17,4 @@
 **Cost.** The isolated buffers add up to half of one shared buffer to the heap. Their large documents add as much again as the largest document on a shared thread. Slow shards write smaller segments, which are merged later.
 Four indices with endless analysis still delay other slow ones. So does one, for a slow document that does not fit into the allowance beside its own. A shared thread reads one more scoped value per document, which was not measured.
 
-**Tests.** `SlowValueIT.indexesASlowDocumentBesideContinuousIngest` and `indexesOtherShardsBesideEndlessAnalysis`, `IsolatedThreadsTest`, `BuildIsolationTest`.
+**Tests.** `SlowValueIT.indexesASlowDocumentBesideContinuousIngest` and `indexesOtherShardsBesideEndlessAnalysis`, `IsolatedThreadsTest`, `BuildIsolationTest`. `SlowValueIT.indexesASlowLineBesideManyEndlessAnalyses` is expected to fail.

@@ -1,5 +1,6 @@
 package io.seqstore.tests.search;
 
+import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.Polling;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -144,6 +146,26 @@ class SlowValueIT {
         startSlowAnalysis("slow-3", 1_000_000);
         rest.sendRequest("DELETE /slow-0,slow-1,slow-2,slow-3");
         checkFiniteAnalysis("finite-2");
+    }
+
+    /** Four indices occupy all isolated threads. A fifth waits ahead, in case one of them has not started yet. */
+    @Test
+    void indexesASlowLineBesideManyEndlessAnalyses() {
+        List<String> indices = List.of("endless-0", "endless-1", "endless-2", "endless-3", "endless-4");
+        String count = "GET /waiting/_count?q=message:*found";
+        BooleanSupplier isSearchable = () -> rest.exchangeRequest(count).isSuccessful();
+        try {
+            indices.forEach(index -> startSlowAnalysis(index, 1_000_000));
+            createSlowIndex(rest, "waiting");
+            rest.sendRequest("POST /waiting/_doc {'message':'" + "a".repeat(5_000) + " found'}");
+            expectFailure(
+                    "third-4",
+                    () -> Polling.waitUntil("the shard is searchable", Duration.ofSeconds(15), isSearchable));
+        } finally {
+            rest.sendRequest("DELETE /" + String.join(",", indices));
+        }
+        Polling.waitUntil("the shard is searchable", isSearchable);
+        rest.checkResponse(count, 200, "{'count':1}");
     }
 
     private static void startSlowAnalysis(String index, int valueLength) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.client.RestClient;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.storage.CopySalvage;
 import io.seqstore.storage.HistoryOperation;
 import io.seqstore.storage.io.DirectoryLock;
@@ -80,6 +81,10 @@ final class SalvageCommand implements Callable<Integer> {
         ObjectNode parameters = action.putObject(delete ? "delete" : "index").put("_id", operation.getId());
         if (operation.routing() != null) {
             parameters.put("routing", operation.routing());
+        }
+        if (!delete) {
+            // A stored source is the output of its pipelines.
+            parameters.put("pipeline", IndexSettings.NO_PIPELINE);
         }
         try {
             if (operationCount % MAX_FILE_OPERATIONS == 0 || body.size() + stored.source().length > MAX_FILE_BYTES) {

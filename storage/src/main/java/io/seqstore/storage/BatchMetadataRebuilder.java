@@ -8,15 +8,11 @@ import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.common.batch.SourceScanner;
-import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.storage.idindex.IdEntry;
 import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.idindex.IdRunInfo;
 import io.seqstore.storage.io.CopyDirectory;
-import io.seqstore.storage.io.DataFile;
 import io.seqstore.storage.segment.BatchLocation;
-import io.seqstore.storage.segment.HistorySegment;
-import io.seqstore.storage.segment.HistorySegmentInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,38 +21,34 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /**
  * Rebuilds the lost metadata of a batch for a salvage. It pairs the ids in the id index with the batch's sources by order, as if each
  * operation had created a document without routing. That assumption counts only if the encoded result has the batch's original checksum,
  * which covers every id, routing and source.
  */
-record BatchMetadataRebuilder(CopyDirectory directory, HistorySegmentInfo segmentInfo, List<IdRunInfo> runInfos) {
+record BatchMetadataRebuilder(CopyDirectory directory, List<IdRunInfo> runInfos) {
     /** No other file has the mapping version of a batch, so these are tried. Each matches a wrong batch with a probability of 2^-31. */
     private static final int MAX_MAPPING_VERSION = 1024;
 
     /** The id index entries of one batch, by the sequence number of the document or of the request's first operation. */
     private record BatchEntries(Map<Long, IdEntry> documents, NavigableMap<Long, IdEntry> requests) {}
 
-    /** Returns whether it has restored the batch at {@code offset} of the segment's {@code content}. */
-    boolean rebuildMetadata(byte[] content, int offset) {
+    /** Returns whether it has restored the batch at {@code location} of {@code content}. */
+    boolean rebuildMetadata(byte[] content, BatchLocation location, IntPredicate isOriginalChecksum) {
         try {
-            List<BatchLocation> locations = readLocations();
-            for (BatchLocation location : locations) {
-                if (location.offset() == offset) {
-                    return rebuildBatch(content, location, locations, /* hasParity= */ false)
-                            || (location.length() - location.metadataLength() > BatchParity.SECTOR_BYTES
-                                    && rebuildBatch(content, location, locations, /* hasParity= */ true));
-                }
-            }
+            return rebuildBatch(content, location, isOriginalChecksum, /* hasParity= */ false)
+                    || (location.length() - location.metadataLength() > BatchParity.SECTOR_BYTES
+                            && rebuildBatch(content, location, isOriginalChecksum, /* hasParity= */ true));
         } catch (IOException | CorruptDataException | InternalError e) { // A mapped read fails with InternalError.
-            // The segment index or the id index is damaged too, so the caller reports the batch as lost.
+            // The id index is damaged too, so the caller reports the batch as lost.
+            return false;
         }
-        return false;
     }
 
     private boolean rebuildBatch(
-            byte[] content, BatchLocation location, List<BatchLocation> locations, boolean hasParity)
+            byte[] content, BatchLocation location, IntPredicate isOriginalChecksum, boolean hasParity)
             throws IOException {
         int blocksEnd = location.length() - (hasParity ? BatchParity.SECTOR_BYTES : 0);
         SourceBlocks sources = SourceScanner.recoverBlocks(
@@ -75,9 +67,9 @@ record BatchMetadataRebuilder(CopyDirectory directory, HistorySegmentInfo segmen
         return restoreBatch(
                         content,
                         location,
-                        locations,
+                        isOriginalChecksum,
                         version -> buildBatch(new BatchBuilder(term, version), sources, operations))
-                || restoreBatch(content, location, locations, version -> {
+                || restoreBatch(content, location, isOriginalChecksum, version -> {
                     Batch sealed = buildBatch(new BatchBuilder(term, version).markSealed(), sources, operations);
                     return hasParity ? BatchParity.addParity(sealed) : sealed;
                 });
@@ -92,7 +84,7 @@ record BatchMetadataRebuilder(CopyDirectory directory, HistorySegmentInfo segmen
     private boolean restoreBatch(
             byte[] content,
             BatchLocation location,
-            List<BatchLocation> locations,
+            IntPredicate isOriginalChecksum,
             IntFunction<Batch> batchByMappingVersion) {
         for (int mappingVersion = 0; mappingVersion <= MAX_MAPPING_VERSION; mappingVersion++) {
             Batch batch = batchByMappingVersion.apply(mappingVersion);
@@ -100,8 +92,7 @@ record BatchMetadataRebuilder(CopyDirectory directory, HistorySegmentInfo segmen
             if (Math.abs(batch.getEncodedLength() - location.length()) > 1) {
                 return false;
             }
-            if (batch.getEncodedLength() == location.length()
-                    && isOriginalChecksum(batch.getChecksum(), content, location, locations)) {
+            if (batch.getEncodedLength() == location.length() && isOriginalChecksum.test(batch.getChecksum())) {
                 System.arraycopy(batch.getBuffer(), batch.getOffset(), content, location.offset(), location.length());
                 return true;
             }
@@ -127,27 +118,6 @@ record BatchMetadataRebuilder(CopyDirectory directory, HistorySegmentInfo segmen
             }
         });
         return operations;
-    }
-
-    /** If the stored checksum is damaged too, the segment's digest in the manifest still determines it. */
-    private boolean isOriginalChecksum(
-            int checksum, byte[] content, BatchLocation damaged, List<BatchLocation> locations) {
-        long digest = 0;
-        for (BatchLocation location : locations) {
-            digest = DataFile.extendDigest(
-                    digest, location.equals(damaged) ? checksum : LittleEndian.getInt(content, location.offset()));
-        }
-        return digest == segmentInfo.digest() || checksum == LittleEndian.getInt(content, damaged.offset());
-    }
-
-    private List<BatchLocation> readLocations() throws IOException {
-        List<BatchLocation> locations = new ArrayList<>();
-        try (HistorySegment segment = new HistorySegment(directory, segmentInfo)) {
-            for (int index = 0; index < segmentInfo.batchCount(); index++) {
-                locations.add(segment.readLocation(index));
-            }
-        }
-        return locations;
     }
 
     private BatchEntries readEntries(BatchLocation location) throws IOException {

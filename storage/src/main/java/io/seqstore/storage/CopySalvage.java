@@ -130,7 +130,7 @@ public final class CopySalvage {
                 scanner.scanBatches(
                         nextSeqNo,
                         this::acceptUnverifiedIds,
-                        (_, _) -> false,
+                        (_, _, _) -> false,
                         this::readBatch,
                         sourceConsumer,
                         damageListener);
@@ -140,8 +140,8 @@ public final class CopySalvage {
         List<IdRunInfo> runInfos =
                 manifest.files().runs().stream().map(IdRun::getInfo).toList();
         var verifier = new BatchIdVerifier(directory, runInfos, manifest.files().unreplayableSeqNo());
+        var rebuilder = new BatchMetadataRebuilder(directory, runInfos);
         for (HistorySegment segment : manifest.files().segments()) {
-            var rebuilder = new BatchMetadataRebuilder(directory, segment.getInfo(), runInfos);
             HistorySegmentScanner.of(directory, segment.getInfo())
                     .scanBatches(
                             nextSeqNo,

@@ -126,7 +126,7 @@ class SalvageSweepTest {
         List<Batch> batches = new ArrayList<>();
 
         new HistorySegmentScanner(test.disk, segmentPath, content.length)
-                .scanBatches(0, _ -> true, (_, _) -> false, batches::add, _ -> {}, damageReports::add);
+                .scanBatches(0, _ -> true, (_, _, _) -> false, batches::add, _ -> {}, damageReports::add);
 
         assertThat(batches).extracting(Batch::getOperationCount).containsExactly(2000);
         assertThat(damageReports)

@@ -173,11 +173,16 @@ public final class Batch {
 
     /** Returns whether a whole batch can start at {@code offset}, without computing a checksum. */
     public static boolean hasPlausiblePrefix(byte[] buffer, int offset) {
-        return buffer.length - offset >= PREFIX_BYTES
+        return hasPlausiblePrefix(buffer, offset, buffer.length - offset);
+    }
+
+    /** As {@link #hasPlausiblePrefix(byte[], int)}, for a batch of up to {@code maxLength} bytes, of which {@code buffer} has the prefix. */
+    public static boolean hasPlausiblePrefix(byte[] buffer, int offset, int maxLength) {
+        return maxLength >= PREFIX_BYTES
                 && isKnownFormat(buffer[offset + FORMAT_VERSION_OFFSET])
                 && peekMetadataLength(buffer, offset) >= PREFIX_BYTES
                 && peekMetadataLength(buffer, offset) <= peekEncodedLength(buffer, offset)
-                && peekEncodedLength(buffer, offset) <= buffer.length - offset;
+                && peekEncodedLength(buffer, offset) <= maxLength;
     }
 
     private static int verifyMetadata(byte[] buffer, int offset, int length) {

@@ -72,13 +72,17 @@ public final class BatchParity {
         for (Block block : batch.getSources().getBlocks()) {
             if (!hasValidChecksum(content, offset, block)) {
                 int start = offset + block.offset();
-                return trySectors(
+                int sector = trySectors(
                         content,
                         offset,
                         end,
                         start,
                         start + block.storedLength(),
                         () -> hasValidChecksum(content, offset, block) && isIntact(content, offset));
+                // The first sector can hold valid metadata of another batch.
+                return sector >= 0
+                        ? sector
+                        : trySectors(content, offset, end, offset, offset + 1, () -> isIntact(content, offset));
             }
         }
         return -1;
@@ -131,7 +135,7 @@ public final class BatchParity {
                 && batch.getSources().getBlocks().stream().allMatch(block -> hasValidChecksum(content, offset, block));
     }
 
-    private static boolean hasValidChecksum(byte[] content, int batchOffset, Block block) {
+    static boolean hasValidChecksum(byte[] content, int batchOffset, Block block) {
         return Checksums.computeCrc32c(content, batchOffset + block.offset(), block.storedLength()) == block.checksum();
     }
 

@@ -140,6 +140,15 @@ public final class BatchRepair {
         }
     }
 
+    /** Returns the length of {@code batch}, the result of {@link #decodeBatch} for {@code offset}, without its damaged blocks. */
+    public static int countIntactBytes(Batch batch, byte[] content, int offset) {
+        return batch.getEncodedLength()
+                - batch.getSources().getBlocks().stream()
+                        .filter(block -> !BatchParity.hasValidChecksum(content, offset, block))
+                        .mapToInt(Block::storedLength)
+                        .sum();
+    }
+
     /** Runs the CRC backward over {@code syndrome}, the XOR of both checksums, and returns each byte whose error alone explains it. */
     private static List<Correction> findCorrections(int start, int length, int syndrome) {
         if (syndrome == 0 || length > MAX_REPAIRED_BYTES) {

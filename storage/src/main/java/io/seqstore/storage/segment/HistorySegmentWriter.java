@@ -56,13 +56,7 @@ final class HistorySegmentWriter implements Closeable {
     void appendBatch(Batch batch) throws IOException {
         pendingBatches.add(batch);
         pendingBytes += batch.getEncodedLength();
-        new BatchLocation(
-                        batch.getFirstSeqNo(),
-                        batch.getLastSeqNo(),
-                        info.dataBytes(),
-                        batch.getEncodedLength(),
-                        batch.getMetadataLength())
-                .writeTo(index);
+        BatchLocation.of(batch, info.dataBytes()).writeTo(index);
         info = info.withBatch(batch);
         if (pendingBytes >= WRITE_BUFFER_BYTES / 4 * 3) {
             writePendingBatches();

@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -141,6 +143,88 @@ class SalvageIT {
 
             assertThat(hasErrors).isFalse();
         }
+    }
+
+    @Test
+    void documentedLoopRunsNoPipeline() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1)) {
+            JsonClient client = cluster.getClient();
+            client.put("/_ingest/pipeline/scale", "{\"processors\":[{\"script\":{\"source\":\"ctx.value *= 10\"}}]}")
+                    .requireSuccess();
+            Map<String, Object> definition =
+                    Map.of("settings", Map.of("default_pipeline", "scale", "final_pipeline", "scale"));
+            client.put("/logs", definition).requireSuccess();
+            client.put("/copy", definition).requireSuccess();
+            client.put("/logs/_doc/1", Map.of("value", 1)).requireSuccess();
+            cluster.stopNodes("node-1");
+            Path outputDirectory = cluster.getDirectory().resolve("salvaged");
+            Path copyDirectory = listFiles(
+                            cluster.getNode("node-1").getDataDirectory().resolve("copies"))
+                    .getFirst();
+            runSeqstore("salvage", copyDirectory.toString(), "--output-dir=" + outputDirectory)
+                    .requireStatus(0);
+            cluster.startNodes("node-1");
+            client.get("/_cluster/health?wait_for_status=yellow").requireSuccess();
+
+            assertThat(runDocumentedLoop(client, outputDirectory, "copy")).contains("final pipeline");
+            assertThat(client.get("/copy/_doc/1").status()).isEqualTo(404);
+            assertThat(runDocumentedLoop(client, outputDirectory, "missing")).contains("final pipeline");
+
+            client.put("/copy/_settings", Map.of("final_pipeline", "_none")).requireSuccess();
+            assertThat(runDocumentedLoop(client, outputDirectory, "copy")).isEmpty();
+            client.put("/plain", Map.of()).requireSuccess();
+            assertThat(runDocumentedLoop(client, outputDirectory, "plain")).isEmpty();
+            for (String index : List.of("logs", "copy", "plain")) {
+                JsonNode document = client.get("/" + index + "/_doc/1").requireSuccess();
+                assertThat(document.at("/_source/value").asInt()).as(index).isEqualTo(100);
+            }
+        }
+    }
+
+    @Test
+    void readsASegmentThatExceedsTheHeap() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1)) {
+            JsonClient client = cluster.getClient();
+            client.put("/logs", Map.of("mappings", Map.of("dynamic", false))).requireSuccess();
+            Random random = new Random(1);
+            byte[] value = new byte[10_000];
+            for (int bulkIndex = 0; bulkIndex < 80; bulkIndex++) {
+                StringBuilder bulk = new StringBuilder();
+                for (int index = 0; index < 100; index++) {
+                    random.nextBytes(value);
+                    bulk.append("{\"create\":{}}\n{\"value\":\"%s\"}\n"
+                            .formatted(Base64.getEncoder().encodeToString(value)));
+                }
+                client.post("/logs/_bulk", bulk.toString()).requireSuccess();
+            }
+            client.post("/logs/_forcemerge").requireSuccess();
+            cluster.stopNodes("node-1");
+            Path copyDirectory = listFiles(
+                            cluster.getNode("node-1").getDataDirectory().resolve("copies"))
+                    .getFirst();
+            assertThat(listFiles(copyDirectory))
+                    .anyMatch(file ->
+                            file.toString().endsWith(".seg") && file.toFile().length() > 64 << 20);
+            List<String> command = CommandResult.createSeqstoreCommand(
+                    "salvage",
+                    copyDirectory.toString(),
+                    "--output-dir=" + cluster.getDirectory().resolve("salvaged"));
+            command.add(command.indexOf("-cp"), "-Xmx64m");
+
+            assertThat(CommandResult.runCommand(command).requireStatus(0))
+                    .contains("wrote 8000 operations", "reported 0 damaged parts");
+        }
+    }
+
+    /** Returns the output of the shell loop of docs/operations.md, which runs without TLS and credentials. */
+    private static String runDocumentedLoop(JsonClient client, Path exportDirectory, String index) throws Exception {
+        String manual = Files.readString(CommandResult.HOME.resolve("docs/operations.md"));
+        int start = manual.indexOf("for file in DIR/");
+        String loop = manual.substring(start, manual.indexOf("```", start))
+                .replace("--cacert \"$SEQSTORE_CA_CERTIFICATE\" -u \"$SEQSTORE_USER\"", "--max-time 60")
+                .replace("$SEQSTORE_URL/INDEX", client.getBaseUrl() + "/" + index)
+                .replace("DIR/", exportDirectory + "/");
+        return CommandResult.runCommand(List.of("sh", "-c", loop)).requireStatus(0);
     }
 
     private static List<Path> listFiles(Path directory) throws IOException {

@@ -25,6 +25,6 @@ A salvage cannot rebuild the metadata of such a batch from the id index, as with
 
 [connectors-3](connectors-3-time-of-an-id-that-looks-generated.md) extends all this to generated ids.
 
-**Not covered.** Writing a whole document again, as an import of a salvage does, is a new write.
+**Not covered.** Writing a whole document again, as an import of a salvage does, is a new write. That remains open as salvage-estimate, in `KnownSalvageBugsIT`: `_bulk` has no parameter for a write time.
 
 **Tests.** `EstimatedTimestampIT`, `SourceTimestampsTest`, and `OperationCopyTest`.

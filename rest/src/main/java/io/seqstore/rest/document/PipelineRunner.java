@@ -167,8 +167,7 @@ final class PipelineRunner {
                 earlierSliceDeferral = RejectionPolicy.deferLaterWrite(failure);
             }
         }
-        request.getBody().releaseMemory(reservedBytes);
-        reservedBytes = 0;
+        releaseMemory(reservedBytes);
         reservedWorkingBytes = 0;
         outputBytes = 0;
         sharedDeferrals.clear();
@@ -195,8 +194,7 @@ final class PipelineRunner {
                 releasedBytes += length;
             }
         }
-        request.getBody().releaseMemory(releasedBytes);
-        reservedBytes -= releasedBytes;
+        releaseMemory(releasedBytes);
     }
 
     private void applyUpsertResult(WriteItems items, BulkResults results, int itemIndex) {
@@ -261,6 +259,11 @@ final class PipelineRunner {
                     : new StoreException(429, failure.getType(), failure.getReason());
         }
         reservedBytes += byteCount;
+    }
+
+    private void releaseMemory(long byteCount) {
+        request.getBody().releaseMemory(byteCount);
+        reservedBytes -= byteCount;
     }
 
     /** Only one document is processed at a time, so the largest counts. */
@@ -443,6 +446,7 @@ final class PipelineRunner {
             // The output of a first pipeline is replaced by that of the final one.
             int replacedBytes = header.target().getName().isChosenByPipeline() ? item.sourceLength() : 0;
             reserveMemory(Math.max(0, output.length - replacedBytes));
+            releaseMemory(Math.max(0, replacedBytes - output.length));
             outputBytes += output.length - replacedBytes;
             items.replaceItem(
                     itemIndex, isRedirected ? redirectHeader(changed, indexName) : changed, output, !isRedirected);

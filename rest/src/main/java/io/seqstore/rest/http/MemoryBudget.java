@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,9 +56,13 @@ public final class MemoryBudget {
 
     /** @param settingName the setting of {@code limitBytes}, for error messages */
     public MemoryBudget(String settingName, long limitBytes) {
+        this(settingName, limitBytes, System::nanoTime);
+    }
+
+    MemoryBudget(String settingName, long limitBytes, LongSupplier clockNanos) {
         this.settingName = settingName;
         this.limitBytes = limitBytes;
-        waitingShare = new WaitingShare(limitBytes);
+        waitingShare = new WaitingShare(limitBytes, clockNanos);
     }
 
     public synchronized long getReservedBytes() {
@@ -137,6 +142,10 @@ public final class MemoryBudget {
                 if (grant == Grant.REFUSED) {
                     endExemption();
                     throw recordShortage();
+                }
+                if (grant == Grant.FROM_TURN && exceedingReservation != null && exceedingReservation.claim != null) {
+                    // The exemption passes with the turn.
+                    exceedingReservation = this;
                 }
                 long countedBytes = reservedBytes - (claim == null ? waitingShare.getExcessBytes() : 0);
                 boolean isAboveLimit = countedBytes + byteCount > limitBytes;
@@ -239,7 +248,7 @@ public final class MemoryBudget {
                     return true;
                 }
                 if (claim == null && waitingShare.canHoldUnclaimedBytes(heldBytes)) {
-                    markAsAbleToWait(() -> false);
+                    markAsAbleToWait(() -> true);
                 }
                 if (claim == null) {
                     return false;

@@ -220,9 +220,11 @@ public final class RequestBody {
         if (requiredBytes <= buffer.capacity()) {
             return;
         }
+        // Unused capacity counts toward the memory limit of the request, which can be close to maxLengthBytes.
+        long maxGrownBytes = Math.max(getMemoryLimitBytes() / 2, requiredBytes + requiredBytes / 16);
         long preferredBytes = declaredLengthBytes > 0
                 ? Math.min(declaredLengthBytes, MAX_CAPACITY_FACTOR * requiredBytes)
-                : Math.min(maxLengthBytes, 2L * buffer.capacity());
+                : Math.min(Math.min(maxLengthBytes, maxGrownBytes), 2L * buffer.capacity());
         int capacityBytes = (int) Math.max(requiredBytes, preferredBytes);
         reserveMemory(capacityBytes - buffer.capacity());
         reserveOverhead(computePaddingBytes(capacityBytes) - computePaddingBytes(buffer.capacity()));

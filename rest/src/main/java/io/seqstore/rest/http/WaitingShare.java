@@ -1,11 +1,13 @@
 package io.seqstore.rest.http;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +15,14 @@ import org.jspecify.annotations.Nullable;
  * size, and is never refused, so only its growth is controlled. All of them share three quarters of the limit, one tenant gets half,
  * and those that are known to refuse writes get only the first half. Beyond that, one request at a time has the turn to grow.
  *
- * <p>The turn passes on when its holder stops. A request gets it only while the others hold at most {@link #maxOtherBytes}. That stays
+ * <p>The turn passes on when its holder stops or is slow. A request gets it only while the others hold at most {@link #maxOtherBytes}. That stays
  * true for the last holder, so some request can always finish. The budget's lock guards all state. See journal/eighth-1-deadlock-after-an-outage.md.
  */
 final class WaitingShare {
+    /** The holder can wait for its client or for a shard. Each expiry lets one more request past the share. */
+    private static final Duration TURN_DURATION = Duration.ofSeconds(1);
+
+    private final LongSupplier clockNanos;
     private final long halfBytes;
     private final long shareBytes;
 
@@ -28,6 +34,7 @@ final class WaitingShare {
     private final SortedSet<Claim> queue = new TreeSet<>(Comparator.comparingLong(claim -> claim.queueSequence));
     private long nextSequence;
     private @Nullable Claim turnHolder;
+    private long turnStartNanos;
 
     enum Grant {
         REFUSED,
@@ -61,7 +68,8 @@ final class WaitingShare {
         }
     }
 
-    WaitingShare(long limitBytes) {
+    WaitingShare(long limitBytes, LongSupplier clockNanos) {
+        this.clockNanos = clockNanos;
         halfBytes = limitBytes / 2;
         shareBytes = halfBytes + limitBytes / 4;
         maxOtherBytes = limitBytes + halfBytes;
@@ -87,6 +95,10 @@ final class WaitingShare {
         return shareBytes;
     }
 
+    private boolean isTurnAvailable() {
+        return turnHolder == null || clockNanos.getAsLong() - turnStartNanos >= TURN_DURATION.toNanos();
+    }
+
     /** The memory that one request holds now. */
     final class Claim {
         private final String tenant;
@@ -108,7 +120,7 @@ final class WaitingShare {
         /**
          * Decides whether the request may reserve {@code addedBytes}, which it then reports to {@link #setHeldBytes}.
          *
-         * @param isParsed whether the request has passed the steps that an unwritable tenant defers
+         * @param isParsed whether the request can itself be stalled, so that it must not wait for the stalled ones of its tenant
          */
         Grant requestGrowth(long addedBytes, boolean isParsed, boolean mayUseReserve) {
             Totals tenantTotals = totalsByTenant.getOrDefault(tenant, new Totals());
@@ -119,10 +131,9 @@ final class WaitingShare {
                 setState(State.BLOCKED);
                 return Grant.REFUSED;
             }
-            if (!isParsed
-                    && totals.heldBytes > heldBytes
+            if (totals.heldBytes > heldBytes
                     && totals.heldBytes + addedBytes > halfBytes
-                    && (tenantTotals.getBytes(State.STALLED) > 0 || !isWritable.getAsBoolean())) {
+                    && ((!isParsed && tenantTotals.getBytes(State.STALLED) > 0) || !isWritable.getAsBoolean())) {
                 setState(State.BLOCKED);
                 return Grant.REFUSED;
             }
@@ -134,8 +145,9 @@ final class WaitingShare {
                 grant = Grant.FROM_SHARE;
             } else if (mayUseReserve) {
                 grant = Grant.FROM_RESERVE;
-            } else if (turnHolder == null && isEligibleForTurn() && !hasPredecessor()) {
+            } else if (isTurnAvailable() && isEligibleForTurn() && !hasPredecessor()) {
                 turnHolder = this;
+                turnStartNanos = clockNanos.getAsLong();
                 grant = Grant.FROM_TURN;
             } else {
                 grant = Grant.REFUSED;

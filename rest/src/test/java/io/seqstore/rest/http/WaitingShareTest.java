@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,7 +20,8 @@ class WaitingShareTest {
     private static final int LIMIT_BYTES = 10_000;
     private static final int SEED_COUNT = 2000;
 
-    private MemoryBudget budget = new MemoryBudget("http.max_in_flight_bytes", LIMIT_BYTES);
+    private long nowNanos;
+    private MemoryBudget budget = createBudget();
     private Predicate<String> unwritableTenants = tenant -> tenant.startsWith("red");
 
     @Test
@@ -129,6 +131,45 @@ class WaitingShareTest {
     }
 
     @Test
+    void aSlowUploadKeepsTheTurnOnlyForASecond() {
+        startRequest("a", 4000);
+        startRequest("b", 3500);
+        Request slow = startRequest("slow", 3000);
+        Request waiting = new Request("c");
+        assertThat(waiting.tryGrowBy(1000)).isFalse();
+
+        nowNanos += TimeUnit.SECONDS.toNanos(1);
+
+        assertThat(waiting.tryGrowBy(1000)).isTrue();
+        assertThat(slow.tryGrowBy(1000)).isFalse();
+        waiting.reservation.releaseAll();
+        assertThat(slow.tryGrowBy(1000)).isTrue();
+    }
+
+    @Test
+    void pipelinesOfAnUnwritableTenantGetNoMoreThanTheHalf() {
+        startRequest("red", 2500).stall();
+        Request parsed = startRequest("red", 2000);
+        parsed.stall();
+        parsed.reservation.setInRepeatableStep(false);
+
+        assertThat(parsed.tryGrowBy(1000)).isFalse();
+        unwritableTenants = _ -> false;
+        assertThat(parsed.tryGrowBy(1000)).isTrue();
+    }
+
+    @Test
+    void holdsARequestWithoutAClaimOnlyWithinTheHalf() {
+        startRequest("red", 4000).stall();
+        Request large = new Request("syslog-1", /* isAbleToWait= */ false);
+        Request small = new Request("syslog-2", /* isAbleToWait= */ false);
+        assertThat(large.tryGrowBy(1001) && small.tryGrowBy(1000)).isTrue();
+
+        assertThat(large.reservation.tryMarkAsWaiting()).isFalse();
+        small.stall();
+    }
+
+    @Test
     void requestsWhosePipelinesLackMemoryAreHeldAndFinishInTurn() {
         List<Request> requests = List.of(startRequest("a", 1000), startRequest("b", 3000), startRequest("c", 3000));
         requests.forEach(request -> request.reservation.setInRepeatableStep(false));
@@ -187,16 +228,23 @@ class WaitingShareTest {
         private final int tenantCount;
         private final int maxRequiredBytes;
 
+        /** Whether one visible outage precedes all requests. */
+        private final boolean isForeseen;
+
         Simulation(int seed) {
             this.seed = seed;
             random = new Random(seed);
-            budget = new MemoryBudget("http.max_in_flight_bytes", LIMIT_BYTES);
+            budget = createBudget();
             unwritableTenants = tenant -> tenant.startsWith("red") && failedTenants.contains(tenant);
             tenantCount = 1 << random.nextInt(7);
             maxRequiredBytes = LIMIT_BYTES >> random.nextInt(6);
+            isForeseen = seed % 4 == 0;
         }
 
         void run() {
+            if (isForeseen) {
+                changeOutages();
+            }
             for (int phase = 0; phase < 4; phase++) {
                 for (int number = random.nextInt(60); number > 0; number--) {
                     requests.add(createRequest());
@@ -205,9 +253,8 @@ class WaitingShareTest {
                 for (int step = random.nextInt(8 * requests.size() + 1); step > 0 && !requests.isEmpty(); step--) {
                     advanceRequest(requests.get(random.nextInt(requests.size())));
                 }
-                failedTenants.removeIf(_ -> random.nextBoolean());
-                for (int count = random.nextInt(2 * tenantCount); count > 0; count--) {
-                    failedTenants.add(selectTenant());
+                if (!isForeseen) {
+                    changeOutages();
                 }
                 advanceUntilIdle();
                 checkIdleState();
@@ -218,6 +265,13 @@ class WaitingShareTest {
             assertThat(budget.getReservedBytes()).isZero();
         }
 
+        private void changeOutages() {
+            failedTenants.removeIf(_ -> random.nextBoolean());
+            for (int count = random.nextInt(2 * tenantCount); count > 0; count--) {
+                failedTenants.add(selectTenant());
+            }
+        }
+
         private String selectTenant() {
             return (seed % 2 == 0 || random.nextBoolean() ? "red" : "mixed") + random.nextInt(tenantCount);
         }
@@ -226,6 +280,7 @@ class WaitingShareTest {
             Request request = new Request(selectTenant(), /* isAbleToWait= */ random.nextInt(5) > 0);
             request.requiredBytes = 1L + random.nextInt(maxRequiredBytes);
             request.parsedBytes = random.nextBoolean() ? request.requiredBytes : 1 + request.requiredBytes / 2;
+            request.lacksPipeline = random.nextBoolean();
             return request;
         }
 
@@ -245,10 +300,10 @@ class WaitingShareTest {
             boolean isParsed = request.heldBytes >= request.parsedBytes;
             long missingBytes = (isParsed ? request.requiredBytes : request.parsedBytes) - request.heldBytes;
             request.reservation.setInRepeatableStep(!isParsed);
-            // An outage can precede the pipeline of a parsed request.
+            nowNanos += random.nextInt(100) == 0 ? TimeUnit.SECONDS.toNanos(1) : 0;
             boolean isRefused = isParsed && failedTenants.contains(request.tenant);
             if (missingBytes > 0
-                    && !isRefused
+                    && !(isRefused && request.lacksPipeline)
                     && request.tryGrowBy(Math.min(missingBytes, Math.max(10, request.heldBytes)))) {
                 return true;
             }
@@ -263,6 +318,11 @@ class WaitingShareTest {
         }
 
         private void checkIdleState() {
+            if (isForeseen) {
+                assertThat(budget.getReservedBytes())
+                        .as("memory of unwritable tenants, seed=%d", seed)
+                        .isLessThanOrEqualTo(Math.max(LIMIT_BYTES / 2, maxRequiredBytes));
+            }
             if (budget.getReservedBytes() <= 3L * LIMIT_BYTES / 2) {
                 assertThat(requests)
                         .as("only tenants with an outage wait, seed=%d", seed)
@@ -274,6 +334,10 @@ class WaitingShareTest {
                     .isTrue();
             standard.reservation.releaseAll();
         }
+    }
+
+    private MemoryBudget createBudget() {
+        return new MemoryBudget("http.max_in_flight_bytes", LIMIT_BYTES, () -> nowNanos);
     }
 
     private Request startRequest(String tenant, long byteCount) {
@@ -291,6 +355,9 @@ class WaitingShareTest {
 
         /** The rest of {@link #requiredBytes} is for a pipeline. */
         long parsedBytes;
+
+        /** Whether an outage precedes its pipeline, instead of its write. */
+        boolean lacksPipeline;
 
         Request(String tenant) {
             this(tenant, /* isAbleToWait= */ true);

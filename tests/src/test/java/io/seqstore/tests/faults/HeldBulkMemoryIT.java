@@ -11,6 +11,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -279,6 +281,43 @@ class HeldBulkMemoryIT {
         }
     }
 
+    /** The fields that the final pipeline removes exceed the limit in total. */
+    @Test
+    void releasesWhatAFinalPipelineRemoves() throws Exception {
+        try (TestCluster cluster = startSmallNode()) {
+            JsonClient client = cluster.getClient().withHeader("x-elastic-client-meta", JAVA_METADATA);
+            Map<String, Object> add = Map.of("set", Map.of("field", "temporary", "value", "x".repeat(100_000)));
+            Map<String, Object> redirect = Map.of("set", Map.of("field", "_index", "value", "logs"));
+            Map<String, Object> remove = Map.of("remove", Map.of("field", "temporary"));
+            client.put("/_ingest/pipeline/first", Map.of("processors", List.of(add, redirect)))
+                    .requireSuccess();
+            client.put("/_ingest/pipeline/final", Map.of("processors", List.of(remove)))
+                    .requireSuccess();
+            client.put("/logs", Map.of("settings", Map.of("final_pipeline", "final")))
+                    .requireSuccess();
+
+            JsonResponse response = client.post("/source/_bulk?pipeline=first", SMALL_BULK.repeat(100));
+
+            assertThat(response.text()).contains("\"errors\":false");
+        }
+    }
+
+    /** Doubling the buffer would take it past the limit. */
+    @Test
+    void acceptsACompressedBulkOfOverHalfTheMemory() throws Exception {
+        try (TestCluster cluster = startSmallNode()) {
+            JsonClient client = cluster.getClient().withHeader("Content-Encoding", "gzip");
+
+            // The compressed length decides the first capacity, here about 300 KB.
+            String digits = new BigInteger(24_000, new Random(1)).toString(16);
+
+            JsonResponse response = client.post(
+                    "/logs/_bulk", compressText(BULK.repeat(13) + SMALL_BULK.replace("\"x", "\"" + digits)));
+
+            assertThat(response.text()).contains("\"errors\":false");
+        }
+    }
+
     /** The outputs of the conflicts exceed what one pass of a redirecting pipeline may produce. */
     @Test
     void resentBulkContinuesAfterItsConflicts() throws Exception {
@@ -344,9 +383,13 @@ class HeldBulkMemoryIT {
     }
 
     private static byte[] compressBulk(String actionLine) throws IOException {
+        return compressText(actionLine + BULK.substring(BULK.indexOf('\n')));
+    }
+
+    private static byte[] compressText(String text) throws IOException {
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
-            output.write((actionLine + BULK.substring(BULK.indexOf('\n'))).getBytes(UTF_8));
+            output.write(text.getBytes(UTF_8));
         }
         return compressed.toByteArray();
     }

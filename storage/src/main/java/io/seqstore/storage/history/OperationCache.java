@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class OperationCache {
     private static final int ENTRY_OVERHEAD_BYTES = 176;
 
-    /** Within one history a sequence number identifies one operation, which only a compaction removes. */
-    private record Key(StableHistory history, long historyId, long compactedSeqNo, long seqNo) {}
+    /**
+     * Within one history a sequence number identifies one operation, which only a compaction removes. An entry outlives its copy,
+     * so the key must not refer to the {@link StableHistory}.
+     */
+    private record Key(long instanceId, long historyId, long compactedSeqNo, long seqNo) {}
 
     /** Encoded batches of one operation. A decoded one would take 1 KiB more. */
     private final Cache<Key, byte[]> operations;
@@ -38,14 +41,14 @@ public final class OperationCache {
     /** Returns null unless the operation is cached. */
     public @Nullable StoredOperation findCachedOperation(StableHistory history, long historyId, long seqNo) {
         byte[] encoded = operations.getIfPresent(
-                new Key(history, historyId, history.getFiles().compactedSeqNo(), seqNo));
+                new Key(history.instanceId, historyId, history.getFiles().compactedSeqNo(), seqNo));
         return encoded == null ? null : new StoredOperation(Batch.wrap(encoded), 0);
     }
 
     /** Returns an operation whose source needs no further file access, or null if the slot holds none. */
     public @Nullable StoredOperation findOperation(StableHistory history, long historyId, long seqNo)
             throws IOException {
-        Key key = new Key(history, historyId, history.getFiles().compactedSeqNo(), seqNo);
+        Key key = new Key(history.instanceId, historyId, history.getFiles().compactedSeqNo(), seqNo);
         StoredOperation cached = findCachedOperation(history, historyId, seqNo);
         if (cached != null) {
             return cached;

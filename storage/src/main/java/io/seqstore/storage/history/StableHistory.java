@@ -30,6 +30,11 @@ public final class StableHistory {
         Batch loadBatch(HistorySegment segment, BatchLocation location) throws IOException;
     }
 
+    private static final AtomicLong LAST_INSTANCE_ID = new AtomicLong();
+
+    /** Unique in the process. */
+    final long instanceId = LAST_INSTANCE_ID.incrementAndGet();
+
     private final AtomicLong nodeHeapBytes;
     private final MetadataCache metadataCache;
     private final UnwrittenBatches unwrittenBatches = new UnwrittenBatches();

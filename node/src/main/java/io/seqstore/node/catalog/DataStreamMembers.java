@@ -28,12 +28,19 @@ public final class DataStreamMembers {
 
     public static final String NO_STREAM = "_none";
 
-    /** Added indices come first. The name of any other has its creation date and its generation. */
-    public static final Comparator<IndexGroup.Member> ORDER = Comparator.comparing(
-                    (IndexGroup.Member member) -> member.indexName().startsWith(IndexNames.BACKING_INDEX_PREFIX))
-            .thenComparing(IndexGroup.Member::indexName);
+    /** Added indices come first, by name. The others follow by generation. */
+    public static final Comparator<IndexGroup.Member> ORDER =
+            Comparator.comparing(IndexGroup.Member::indexName, DataStreamMembers::compareNames);
 
     private DataStreamMembers() {}
+
+    private static int compareNames(String left, String right) {
+        boolean isBacking = left.startsWith(IndexNames.BACKING_INDEX_PREFIX);
+        if (isBacking != right.startsWith(IndexNames.BACKING_INDEX_PREFIX)) {
+            return isBacking ? 1 : -1;
+        }
+        return isBacking ? IndexNames.GENERATION_ORDER.compare(left, right) : left.compareTo(right);
+    }
 
     /** Returns the data stream that the index can belong to, which need not exist. */
     public static String getStreamName(String indexName, Map<String, String> settings) {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.node.catalog.name.IndexGroup;
 import io.seqstore.node.catalog.name.IndexGroup.Member;
 import io.seqstore.node.catalog.name.IndexGroup.Origin;
-import java.util.Comparator;
+import io.seqstore.node.catalog.name.IndexNames;
 
 /**
  * Decides the write index of an alias that a restored index joins. A live write index keeps the role. Among restored
@@ -13,11 +13,6 @@ import java.util.Comparator;
  * stored in {@code is_write_index}, so nodes of release 0.3.0 follow it too. Pure.
  */
 public final class RestoredMembers {
-    private static final Comparator<String> GENERATION_ORDER = Comparator.<String, String>comparing(
-                    name -> name.substring(name.lastIndexOf('-') + 1),
-                    Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
-            .thenComparing(Comparator.naturalOrder());
-
     /** What is known of the present write index of the alias. */
     public enum WriteIndexState {
         /** There is none, or the same restore creates it. */
@@ -53,7 +48,7 @@ public final class RestoredMembers {
         if (restored.origin() == Origin.RESTORED_WRITE_INDEX
                 && (origin == Origin.RESTORED
                         || (origin == Origin.RESTORED_WRITE_INDEX
-                                && GENERATION_ORDER.compare(indexName, current.indexName()) > 0))) {
+                                && IndexNames.GENERATION_ORDER.compare(indexName, current.indexName()) > 0))) {
             return alias.withMember(removeWriteRole(current)).withMember(restored.withWriteIndex(true));
         }
         if (current.origin() == Origin.RESTORED && state != WriteIndexState.ROLLS_OVER) {

@@ -11,6 +11,7 @@ import io.seqstore.search.value.DateMath;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.Comparator;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class IndexNames {
     public static final int MAX_NAME_BYTES = 255;
     public static final String BACKING_INDEX_PREFIX = ".ds-";
+
+    /** Orders by the number that ends a name. The date before it comes from the clock of one node, so it only breaks ties. */
+    public static final Comparator<String> GENERATION_ORDER = Comparator.<String, String>comparing(
+                    name -> name.substring(name.lastIndexOf('-') + 1),
+                    Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+            .thenComparing(Comparator.naturalOrder());
 
     private static final Pattern INVALID_PART = Pattern.compile("[\\\\/*?\"<>| ,#:\\p{Cc}\\p{Cs}]|^[-_+]|^\\.{0,2}$");
     private static final Pattern BACKING_INDEX =

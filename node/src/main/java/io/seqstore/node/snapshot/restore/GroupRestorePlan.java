@@ -36,7 +36,8 @@ record GroupRestorePlan(RestorePlan plan) {
             return false;
         }
         IndexGroup.Member writeMember = stream.members().getLast();
-        return !isRestoredWriteIndex(metadata, writeMember) || indexName.compareTo(writeMember.indexName()) < 0;
+        return !isRestoredWriteIndex(metadata, writeMember)
+                || IndexNames.GENERATION_ORDER.compare(indexName, writeMember.indexName()) < 0;
     }
 
     /** Such a write index of a stream yields to a later generation. One that release 0.3.0 restored has no origin. */

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The decisions of a restore, on the controller's state machine. */
@@ -89,6 +90,36 @@ class RestorePlanTest {
         assertThat(listMembers(STREAM)).containsExactly(restoredName, writeIndexName);
         assertThat(target.getMetadata().getIndex(restoredName).settings().get(LifecyclePolicy.ROLLOVER_DATE))
                 .isPositive();
+    }
+
+    /** A wrong clock reverses the dates, and a seventh digit the order of the strings. */
+    @ParameterizedTest
+    @CsvSource({
+        "2027.01.10-000001, 2027.01.09-000002, false",
+        "2027.01.10-000001, 2027.01.09-000002, true",
+        "2027.01.10-999999, 2027.01.10-1000000, false",
+        "2027.01.10-999999, 2027.01.10-1000000, true"
+    })
+    void laterGenerationIsTheWriteIndexInAnyOrderOfRestores(String earlier, String later, boolean isReversed) {
+        List<String> names = Stream.of(earlier, later)
+                .map(suffix -> IndexNames.BACKING_INDEX_PREFIX + STREAM + "-" + suffix)
+                .toList();
+        IndexGroup stream = new IndexGroup(
+                true,
+                names.stream()
+                        .map(name -> new IndexGroup.Member(name, null, null))
+                        .toList());
+
+        for (String name : isReversed ? names.reversed() : names) {
+            var index = new Snapshot.Index(name, 1 + names.indexOf(name), Map.of(), "{}", List.of(), List.of());
+            RestorePlan plan = createPlan(createSnapshot(List.of(index), Map.of(STREAM, stream)), IndexRenaming.NONE);
+            commitStep(plan, Long.MAX_VALUE);
+            completeIndex(plan, name);
+        }
+
+        assertThat(listMembers(STREAM)).isEqualTo(names);
+        assertThat(GroupRestorePlan.precedesWriteIndex(target.getMetadata(), names.getFirst()))
+                .isTrue();
     }
 
     /** Release 0.4.0 stored such templates. */

@@ -1,6 +1,7 @@
 package io.seqstore.cli;
 
 import io.seqstore.controller.protocol.MetadataLossReport;
+import io.seqstore.node.catalog.lifecycle.DeletionHold;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +16,8 @@ import picocli.CommandLine.Parameters;
                 "Continue from the surviving cluster metadata after most controller disks were lost or restored. Run it on the controller whose log asks for it, while all nodes run.")
 final class RecoverMetadataCommand implements Callable<Integer> {
     private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(30);
+    private static final String HOLD_NOTICE = "policies and retentions delete nothing for "
+            + DeletionHold.DURATION.toHours() + " hours after the recovery; in that time, " + DeletionHold.INSTRUCTIONS;
 
     @Parameters(paramLabel = "DATA_DIR", description = "The path.data of the controller.")
     Path dataDirectory = Path.of("");
@@ -35,6 +38,7 @@ final class RecoverMetadataCommand implements Callable<Integer> {
         }
         if (!acceptDataLoss) {
             System.out.println(text);
+            System.out.println(HOLD_NOTICE);
             throw new IllegalArgumentException(
                     "nothing was changed; pass --accept-data-loss to continue from the surviving metadata");
         }
@@ -50,6 +54,7 @@ final class RecoverMetadataCommand implements Callable<Integer> {
         }
         System.out.println(
                 "the controller has received the decision; follow the recovery with \"seqstore status --watch\"");
+        System.out.println(HOLD_NOTICE);
         return 0;
     }
 }

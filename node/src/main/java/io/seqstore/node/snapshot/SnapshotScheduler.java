@@ -10,6 +10,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.node.archive.ArchiveKeys;
+import io.seqstore.node.catalog.lifecycle.DeletionHold;
 import io.seqstore.node.catalog.lifecycle.RepositoryReader;
 import io.seqstore.node.catalog.lifecycle.SnapshotEvidence;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
@@ -216,6 +217,7 @@ public final class SnapshotScheduler implements RepositoryReader, AutoCloseable 
         }
     }
 
+    /** Throws status 503 if a {@link DeletionHold} keeps them. */
     private List<String> listExpiredSnapshots(String name, SnapshotPolicy policy) throws IOException {
         String clusterUuid = metadataAccess.getMetadata().getClusterUuid();
         List<SnapshotPolicy.Candidate> candidates = new ArrayList<>();
@@ -229,7 +231,15 @@ public final class SnapshotScheduler implements RepositoryReader, AutoCloseable 
                                 snapshot.name(), run, snapshot.outcome().state()));
                     }
                 });
-        return policy.selectExpiredSnapshots(candidates, metadataAccess.sampleEarliestClockMillis());
+        // The lifecycle may not be polled.
+        DeletionHold.recordStart(metadataAccess);
+        long earliestMillis = metadataAccess.sampleEarliestClockMillis();
+        List<String> expiredNames = policy.selectExpiredSnapshots(candidates, earliestMillis);
+        String holdReason = DeletionHold.findReason(metadataAccess.getMetadata(), earliestMillis);
+        if (holdReason != null && !expiredNames.isEmpty()) {
+            throw new StoreException(503, "cluster_block_exception", holdReason);
+        }
+        return expiredNames;
     }
 
     /** A busy repository or a missing quorum leaves the policy due. */

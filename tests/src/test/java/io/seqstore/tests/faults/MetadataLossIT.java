@@ -57,6 +57,53 @@ class MetadataLossIT {
         }
     }
 
+    @Test
+    void acceptedLossSuspendsDeletionsByAge(@TempDir Path repository) throws Exception {
+        try (TestCluster cluster = TestCluster.builder(3)
+                .withSetting("path.repo", repository.toString())
+                .withSetting("indices.lifecycle.poll_interval", "200ms")
+                .start()) {
+            createIndex(cluster);
+            putDocument(cluster, "old");
+            cluster.killNodes("node-1", "node-2", "node-3");
+            replaceMachines(cluster, "node-1", "node-2");
+            cluster.startNodes("node-1", "node-2", "node-3");
+            assertThat(acceptLoss(cluster)).contains("delete nothing for 12 hours", "lifecycle policies");
+            assertAllCopiesHold(cluster, "old");
+
+            JsonClient client = cluster.getClient();
+            client.put("/_ilm/policy/short", "{\"policy\":{\"phases\":{\"delete\":{\"actions\":{\"delete\":{}}}}}}")
+                    .requireSuccess();
+            client.put("/logs/_settings", Map.of("index.lifecycle.name", "short"))
+                    .requireSuccess();
+            waitUntil(
+                    "the hold has an end",
+                    () -> client.get("/logs/_ilm/explain").text().contains("suspended after recover-metadata, until"));
+
+            client.put("/_snapshot/backups", Map.of("type", "fs", "settings", Map.of("location", "backups")))
+                    .requireSuccess();
+            client.put("/_slm/policy/last", """
+                    {"schedule":"100d","name":"last","repository":"backups","retention":{"max_count":1}}""").requireSuccess();
+            for (int count = 0; count < 2; count++) {
+                String name = retryUntilSuccess(
+                                "the repository is free",
+                                () -> client.post("/_slm/policy/last/_execute").requireSuccess())
+                        .get("snapshot_name")
+                        .asText();
+                waitUntil(
+                        "the snapshot has succeeded",
+                        () -> client.get("/_snapshot/backups/" + name).text().contains("SUCCESS"));
+            }
+            JsonResponse retention = client.post("/_slm/_execute_retention");
+
+            assertThat(retention.status()).isEqualTo(503);
+            assertThat(retention.text()).contains("suspended after recover-metadata");
+            assertThat(client.get("/_snapshot/backups/*").requireSuccess().findValuesAsText("snapshot"))
+                    .hasSize(2);
+            assertAllCopiesHold(cluster, "old");
+        }
+    }
+
     /** The surviving metadata names a primary that has missed a promotion and a write. */
     @Test
     void acceptedLossKeepsTheWritesOfTheMostAdvancedCopy() throws Exception {

@@ -53,7 +53,8 @@ final class ExpiryPlanner {
         LifecyclePolicy policy = LifecyclePolicy.getPolicy(metadata, index);
         if (RestoreBlock.findSource(index) != null
                 || !policy.isExpired(index, nowMillis)
-                || LifecyclePlanner.isWriteIndex(metadata, index)) {
+                || LifecyclePlanner.isWriteIndex(metadata, index)
+                || DeletionHold.findReason(metadata, nowMillis) != null) {
             return Decision.KEEP;
         }
         // An archive that is deleted with its index would keep nothing.

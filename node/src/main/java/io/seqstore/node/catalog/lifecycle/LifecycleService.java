@@ -140,6 +140,7 @@ public final class LifecycleService implements AutoCloseable {
         if (readsRepositories) {
             startRepositoryChecks(metadata, indicesBySnapshotPolicy);
         }
+        DeletionHold.recordStart(catalog.getMetadataAccess());
     }
 
     private static @Nullable String findLowestNode(ClusterMetadata metadata, Predicate<NodeMetadata> filter) {

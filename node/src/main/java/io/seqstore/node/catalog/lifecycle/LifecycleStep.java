@@ -102,15 +102,11 @@ public record LifecycleStep(
                     problem == null ? "wait-for-snapshot" : "ERROR",
                     problem);
         }
-        return LifecyclePlanner.isWriteIndex(metadata, index)
-                ? new LifecycleStep(
-                        policyName,
-                        originMillis,
-                        "delete",
-                        "delete",
-                        "ERROR",
-                        "a write index is never deleted; add a rollover to the policy")
-                : new LifecycleStep(policyName, originMillis, "delete", "delete", "delete", null);
+        String problem = LifecyclePlanner.isWriteIndex(metadata, index)
+                ? "a write index is never deleted; add a rollover to the policy"
+                : DeletionHold.findReason(metadata, nowMillis);
+        return new LifecycleStep(
+                policyName, originMillis, "delete", "delete", problem == null ? "delete" : "ERROR", problem);
     }
 
     private static LifecycleStep computeArchiveStep(

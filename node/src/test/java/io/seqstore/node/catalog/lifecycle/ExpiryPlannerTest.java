@@ -7,6 +7,7 @@ import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.controller.state.Command;
 import io.seqstore.node.catalog.DataStreamMembers;
 import io.seqstore.node.catalog.lifecycle.ExpiryChecker.Policy;
 import io.seqstore.node.catalog.lifecycle.ExpiryChecker.Retention;
@@ -15,6 +16,7 @@ import io.seqstore.node.catalog.name.IndexGroup;
 import io.seqstore.node.snapshot.restore.IndexRenaming;
 import io.seqstore.node.snapshot.restore.ModelRestore;
 import io.seqstore.replication.primary.AliasFence;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,52 @@ class ExpiryPlannerTest {
     private static final Retention ONE_YEAR = new Retention(true, 365);
 
     private ModelStream stream = new ModelStream();
+
+    @Test
+    void metadataLossSuspendsDeletions() {
+        IndexMetadata index = createOverdueIndex(DELETING);
+
+        stream.catalog.applyCommands(List.of(new Command.AcceptMetadataLoss(1)));
+
+        assertKept(index);
+        assertThat(findStep(index).problem()).contains("recover-metadata");
+
+        startHold(stream.catalog.getNowMillis());
+        stream.catalog.advanceClock(DeletionHold.DURATION.toMillis() - 1);
+        startHold(stream.catalog.getNowMillis());
+        assertKept(index);
+
+        stream.catalog.advanceClock(1);
+        assertDeleted(index);
+    }
+
+    @Test
+    void eachMetadataLossStartsANewHold() {
+        IndexMetadata index = createOverdueIndex(DELETING);
+        stream.catalog.applyCommands(List.of(new Command.AcceptMetadataLoss(1)));
+        startHold(stream.catalog.getNowMillis());
+        stream.advanceDays(1);
+
+        stream.catalog.applyCommands(List.of(new Command.AcceptMetadataLoss(2)));
+        assertKept(index);
+
+        startHold(stream.catalog.getNowMillis());
+        stream.advanceDays(1);
+        assertDeleted(index);
+    }
+
+    @Test
+    void holdThatAWrongClockStartedEndsAfterItsCorrection() {
+        IndexMetadata index = createOverdueIndex(DELETING);
+        stream.catalog.applyCommands(List.of(new Command.AcceptMetadataLoss(1)));
+        startHold(stream.catalog.getNowMillis() + Duration.ofDays(365).toMillis());
+
+        startHold(stream.catalog.getNowMillis());
+        assertKept(index);
+
+        stream.advanceDays(1);
+        assertDeleted(index);
+    }
 
     @Test
     void overdueIndexIsArchivedBeforeItsDeletion() {
@@ -300,6 +348,13 @@ class ExpiryPlannerTest {
                 .isEqualTo("app");
         assertThat(DataStreamMembers.getSnapshotStreamName(groups, "copy", settings))
                 .isEqualTo("copy");
+    }
+
+    private void startHold(long latestMillis) {
+        stream.catalog.commitPlan(
+                null,
+                planner -> DeletionHold.planStart(planner.getMetadata(), latestMillis)
+                        .forEach(planner::addChange));
     }
 
     private void createStream() {

@@ -52,6 +52,9 @@ public final class IngestDocument {
     /** The heap of copied and parsed values, which stays reserved beside the scratch memory of each processor. */
     private long addedTreeBytes;
 
+    /** The heap of the containers before the first of those values, or -1. A measurement deducts the values that are gone. */
+    private long initialTreeBytes = -1;
+
     /** The results of the running {@code foreach} processors, which are not yet in the document. */
     private final Deque<JsonNode> detachedValues = new ArrayDeque<>(0);
 
@@ -281,9 +284,18 @@ public final class IngestDocument {
 
     private void reserveTreeBytes(long byteCount) {
         if (byteCount > 0) {
+            initialTreeBytes = initialTreeBytes < 0 ? measureTreeBytes() : initialTreeBytes;
             reserveScratchMemory(byteCount);
             addedTreeBytes += byteCount;
         }
+    }
+
+    private long measureTreeBytes() {
+        return measureContainerBytes(source)
+                + measureContainerBytes(metadata)
+                + detachedValues.stream()
+                        .mapToLong(IngestDocument::measureContainerBytes)
+                        .sum();
     }
 
     private static long measureContainerBytes(JsonNode value) {
@@ -341,6 +353,9 @@ public final class IngestDocument {
         addedBytes = Math.max(0, totalBytes - initialBytes);
         checkAddedBytes(0);
         measuredAddedBytes = addedBytes;
+        if (addedTreeBytes > 0) {
+            addedTreeBytes = Math.clamp(measureTreeBytes() - initialTreeBytes, 0, addedTreeBytes);
+        }
     }
 
     /** Counts {@code value} as a part of the document while {@code action} runs. */

@@ -12,10 +12,20 @@ final class FlattenedKeyUse {
 
     private FlattenedKeyUse() {}
 
-    /** Returns whether the aggregations of {@code body} can have another type or status if a key exists. */
+    /** Returns whether the sort or the aggregations of {@code body} can have another type or status if a key exists. */
     static boolean dependsOnKeys(JsonNode body, MappedFields catalog) {
         return catalog.getMapping().hasFlattenedField()
-                && (hasTypedUse("", body.path("aggs"), catalog) || hasTypedUse("", body.path("aggregations"), catalog));
+                && (hasTypedSort(body.path("sort"), catalog)
+                        || hasTypedUse("", body.path("aggs"), catalog)
+                        || hasTypedUse("", body.path("aggregations"), catalog));
+    }
+
+    /** A sort without options is on a string either way. */
+    private static boolean hasTypedSort(JsonNode sort, MappedFields catalog) {
+        return sort.isArray()
+                ? sort.valueStream().anyMatch(element -> hasTypedSort(element, catalog))
+                : sort.propertyStream()
+                        .anyMatch(member -> member.getValue().isObject() && catalog.hasPrecedingKey(member.getKey()));
     }
 
     /** @param operation the name of the member that has {@code options} */
@@ -25,8 +35,12 @@ final class FlattenedKeyUse {
         }
         if (options.path("field").isTextual()) {
             boolean isStringUse = STRING_OPERATIONS.contains(operation)
+                    && !options.has("format")
                     && (!options.has("missing") || options.get("missing").isTextual());
             return !isStringUse && catalog.hasPrecedingKey(options.get("field").asText());
+        }
+        if (operation.equals("composite") && options.has("after")) {
+            return options.findValuesAsText("field").stream().anyMatch(catalog::hasPrecedingKey);
         }
         return options.propertyStream().anyMatch(member -> hasTypedUse(member.getKey(), member.getValue(), catalog));
     }

@@ -90,6 +90,9 @@ final class PipelineRunner {
     /** The part of {@link #reservedBytes} that the outputs of unfinished items take. */
     private long outputBytes;
 
+    /** The working memory of the current document, which it would need in any bulk. */
+    private long documentBytes;
+
     private long processingNanos;
 
     private @Nullable StoreException earlierSliceRefusal;
@@ -254,7 +257,8 @@ final class PipelineRunner {
             body.reserveMemory(byteCount);
         } catch (StoreException failure) {
             // The body and a slice take at most three quarters of the limit.
-            throw byteCount > body.getMemoryLimitBytes() / 4
+            long quarterBytes = body.getMemoryLimitBytes() / 4;
+            throw byteCount > quarterBytes || documentBytes + byteCount > 3 * quarterBytes
                     ? failure
                     : new StoreException(429, failure.getType(), failure.getReason());
         }
@@ -272,6 +276,7 @@ final class PipelineRunner {
             reserveMemory(byteCount - reservedWorkingBytes);
             reservedWorkingBytes = byteCount;
         }
+        documentBytes = Math.max(documentBytes, byteCount);
     }
 
     /** One traversal of the items, with one version of each pipeline. */
@@ -403,6 +408,7 @@ final class PipelineRunner {
             // An update can also hold its [doc] as a string.
             long treeBytes = Json.estimateTreeBytes(item.source(), item.sourceOffset(), item.sourceLength())
                     + (isUpdate ? (long) Character.BYTES * item.sourceLength() : 0);
+            documentBytes = 0;
             reserveWorkingMemory(treeBytes);
             if (!(IngestDocument.parseJson(item.source(), item.sourceOffset(), item.sourceLength(), false)
                     instanceof ObjectNode root)) {

@@ -2,6 +2,7 @@ package io.seqstore.rest.http;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
+import io.seqstore.common.PeriodicTasks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -42,17 +42,12 @@ public final class UnsentResponses<C> {
      */
     static Future<?> runAfterGracePeriod(EventExecutor executor, Runnable action) {
         Promise<Void> end = executor.newPromise();
-        long stepMillis = GRACE_PERIOD.toMillis() / GRACE_STEP_COUNT;
         AtomicInteger stepCount = new AtomicInteger();
-        Future<?> steps = executor.scheduleWithFixedDelay(
-                () -> {
-                    if (stepCount.incrementAndGet() == GRACE_STEP_COUNT && end.trySuccess(null)) {
-                        action.run();
-                    }
-                },
-                stepMillis,
-                stepMillis,
-                TimeUnit.MILLISECONDS);
+        Future<?> steps = PeriodicTasks.scheduleTask(executor, GRACE_PERIOD.dividedBy(GRACE_STEP_COUNT), () -> {
+            if (stepCount.incrementAndGet() == GRACE_STEP_COUNT && end.trySuccess(null)) {
+                action.run();
+            }
+        });
         return end.addListener(_ -> steps.cancel(false));
     }
 

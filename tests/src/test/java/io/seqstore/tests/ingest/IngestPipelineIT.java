@@ -528,6 +528,27 @@ class IngestPipelineIT {
         assertThat(response.text()).contains("http.max_in_flight_bytes");
     }
 
+    /** The tree of the first document fits, but not its output. A resend could never succeed. */
+    @Test
+    void failsOnlyTheDocumentThatNeverFits() {
+        putPipeline("small", "{'set':{'field':'a','value':1}}").requireSuccess();
+        String source = "{\"values\":[" + "[],".repeat(222_500) + "1]}";
+
+        JsonNode response =
+                sendBulk("/never-fits/_bulk?pipeline=small", "{\"index\":{}}\n" + source + "\n{\"index\":{}}\n{}\n");
+
+        assertThat(response.findValuesAsText("status")).containsExactly("413", "201");
+    }
+
+    @Test
+    void releasesTheCopiesThatAPipelineOverwrites() {
+        putPipeline("copies", "{'foreach':{'field':'loop','processor':{'set':{'field':'copy','copy_from':'values'}}}}")
+                .requireSuccess();
+        String source = "{\"values\":[" + "{},".repeat(1000) + "1],\"loop\":[" + "1,".repeat(400) + "1]}";
+
+        client.post("/copies/_doc?pipeline=copies", source).requireSuccess();
+    }
+
     @Test
     void resendsAHeldItemWithoutRunningItsPipelineAgain() {
         putPipeline(

@@ -162,6 +162,8 @@ class RepositoryOutageIT {
             List<String> typedAggregations = List.of(
                     "'terms':{'field':'#','missing':0}",
                     "'max':{'field':'#'}",
+                    "'terms':{'field':'#','format':'0.0'}",
+                    "'composite':{'sources':[{'key':{'terms':{'field':'#'}}}],'after':{'key':1}}",
                     "'terms':{'field':'#'},'aggs':{'inner':{'histogram':{'field':'#','interval':1}}}");
             List<String> expectedStrings = aggregateKeys(rest, stringAggregations);
             List<String> expectedTyped = aggregateKeys(rest, typedAggregations);
@@ -169,6 +171,9 @@ class RepositoryOutageIT {
             startArchiving(rest, "old", "backups");
             Polling.waitUntil("the index is archived", () -> isArchived(rest, "old"));
             assertThat(aggregateKeys(rest, typedAggregations)).isEqualTo(expectedTyped);
+            rest.sendRequest("""
+                    POST /old/_search {'query':{'range':{'@timestamp':{'gte':'now-1d'}}},
+                     'sort':[{'labels.present':{'unmapped_type':'long'}}],'search_after':['x']}""");
 
             cluster.stopNodes("node-1");
             Files.move(directory.resolve("backups"), directory.resolve("unmounted"));

@@ -172,7 +172,7 @@ final class ValueIndexer {
     }
 
     void reportIgnored(String path) {
-        reportIgnored(path, /* isField= */ false);
+        reportIgnored(path, /* isField= */ path.equals(FieldMapping.TIMESTAMP_NAME));
     }
 
     /** ES|QL takes the reports of a field as complete, and the mapping bounds their number, so one is made even past the limit. */

@@ -129,6 +129,10 @@ class OperationParserTest {
         List<String> values = parseQuoted(mapping, "{'a':[" + "'x',".repeat(2000) + "'x'],'b':['x','y'],'c':'xy'}");
 
         assertThat(values).hasSize(1004).endsWith("_ignored=b", "c#keyword=xy", "_ignored=c.short");
+        assertThat(parseQuoted(
+                        "{'properties':{'a':{'type':'long'},'@timestamp':{'type':'date'}}}",
+                        "{'a':[" + "'x',".repeat(2000) + "'x'],'@timestamp':{'b':1}}"))
+                .contains("_ignored=@timestamp");
     }
 
     @Test

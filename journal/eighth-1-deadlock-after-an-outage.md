@@ -23,8 +23,8 @@ The deeper cause was the rule that a bulk beyond the share may lose its hold. Bu
 | Writing waiting bulks to disk | A full disk is a common outage, so the share would still be needed. A partly stored bulk and a request of unknown outcome also keep state that is not in the body. |
 
 **Cost.** After unforeseen refusals, held bulks can keep 1.5 times the limit plus one request and the reserve for a whole outage. The bound on the total is unchanged, but it was reached only briefly before.
-Above that, large bulks of these clients wait for healthy indices too, where they used to be served and others dropped.
+Between three quarters and the limit, bulks of several indices start a second apart instead of at once. Above 1.5 times, large bulks of these clients wait for healthy indices too, where they used to be served and others dropped.
 
 **Tests.** `WaitingShareTest.requestsFinishThroughRandomOutages` starts and ends outages among the uploads, with pipelines and standard clients. It failed on the second design at seed 3, and passed 100,000 seeds on this one.
-It replaces a simulation whose outage began before the first request, and which bounded stalled bytes by the half; that bound cannot hold once an outage interrupts uploads, and `aStalledTenantGetsNoMoreThanTheHalf` keeps it for the other case.
+It replaces a simulation whose outage began before the first request, and is weaker in one respect, as a second reader found: with unforeseen refusals above 1.5 times the limit, healthy tenants need not finish. That is the open part of fifth-2, which has its expected failures.
 `HeldBulkMemoryIT.bulksWithUnforeseenRefusalsAreAllHeld` failed before.

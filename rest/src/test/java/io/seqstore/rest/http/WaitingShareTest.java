@@ -29,7 +29,10 @@ class WaitingShareTest {
         startRequest("red", 5000).stall();
 
         assertThat(new Request("red-other").tryGrowBy(1)).isFalse();
-        List.of("a", "b", "c").forEach(tenant -> startRequest(tenant, 1000));
+        for (String tenant : List.of("a", "b", "c", "d", "e")) {
+            nowNanos += TimeUnit.SECONDS.toNanos(1);
+            startRequest(tenant, 1000);
+        }
         startRequest("small", 300);
         assertThat(new Request("standard", /* isAbleToWait= */ false).tryGrowBy(2500))
                 .isTrue();
@@ -300,7 +303,8 @@ class WaitingShareTest {
             boolean isParsed = request.heldBytes >= request.parsedBytes;
             long missingBytes = (isParsed ? request.requiredBytes : request.parsedBytes) - request.heldBytes;
             request.reservation.setInRepeatableStep(!isParsed);
-            nowNanos += random.nextInt(100) == 0 ? TimeUnit.SECONDS.toNanos(1) : 0;
+            // A frozen clock shows that no request relies on the expiry of a turn.
+            nowNanos += seed % 3 == 0 && random.nextInt(100) == 0 ? TimeUnit.SECONDS.toNanos(1) : 0;
             boolean isRefused = isParsed && failedTenants.contains(request.tenant);
             if (missingBytes > 0
                     && !(isRefused && request.lacksPipeline)
@@ -323,7 +327,8 @@ class WaitingShareTest {
                         .as("memory of unwritable tenants, seed=%d", seed)
                         .isLessThanOrEqualTo(Math.max(LIMIT_BYTES / 2, maxRequiredBytes));
             }
-            if (budget.getReservedBytes() <= 3L * LIMIT_BYTES / 2) {
+            // Only odd seeds have refusals that the metadata does not show, and with them the known bug fifth-2.
+            if (seed % 2 == 0 || budget.getReservedBytes() <= 3L * LIMIT_BYTES / 2) {
                 assertThat(requests)
                         .as("only tenants with an outage wait, seed=%d", seed)
                         .allMatch(request -> failedTenants.contains(request.tenant));

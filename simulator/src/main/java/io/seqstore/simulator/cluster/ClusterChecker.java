@@ -343,6 +343,7 @@ public final class ClusterChecker {
                 && inSyncRequests.stream()
                         .anyMatch(request -> request.shardId().equals(previous.shardId())
                                 && request.primaryTerm() == previous.primaryTerm()
+                                && request.inSyncVersion() >= previous.inSyncVersion()
                                 && request.inSyncCopies().contains(member));
     }
 

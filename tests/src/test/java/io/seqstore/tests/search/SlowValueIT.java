@@ -157,7 +157,7 @@ class SlowValueIT {
         try {
             indices.forEach(index -> startSlowAnalysis(index, 1_000_000));
             createSlowIndex(rest, "waiting");
-            rest.sendRequest("POST /waiting/_doc {'message':'" + "a".repeat(5_000) + " found'}");
+            rest.sendRequest("POST /waiting/_doc {'message':'" + "a".repeat(3_000) + " found'}");
             expectFailure(
                     "third-4",
                     () -> Polling.waitUntil("the shard is searchable", Duration.ofSeconds(15), isSearchable));

@@ -222,7 +222,7 @@ record SamplerAggregation(int shardSize, double probability, long seed, Aggregat
 
         @Override
         public String getTypeName() {
-            return "sampler";
+            return shardSize == 0 ? "random_sampler" : "sampler";
         }
 
         @Override

@@ -217,6 +217,19 @@ class JavaClientEndpointsIT {
     }
 
     @Test
+    void decodesARandomSample() throws IOException {
+        String body =
+                "{'aggs':{'sample':{'random_sampler':{'probability':1},'aggs':{'top':{'max':{'field':'number'}}}}}}";
+
+        var response = client.search(request -> request.index("app").withJson(readJson(body)), JsonNode.class);
+
+        var sample = response.aggregations().get("sample");
+        assertThat(sample._customKind()).isEqualTo("random_sampler");
+        assertThat(sample._custom().to(JsonNode.class).at("/max#top/value").asInt())
+                .isOne();
+    }
+
+    @Test
     void decodesBackgroundTasksAndSamples() throws IOException {
         client.index(
                 request -> request.index("background").refresh(Refresh.True).withJson(readJson("{'a':'b'}")));

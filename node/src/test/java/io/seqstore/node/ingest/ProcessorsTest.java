@@ -72,7 +72,11 @@ class ProcessorsTest {
             {'uri_parts':{'field':'a','target_field':'a'}} => {'a':'/v1.2/x?%zz|'} => {'a':{'path':'/v1.2/x','query':'%zz|','original':'/v1.2/x?%zz|'}}
             {'user_agent':{'field':'a','target_field':'a','properties':['name','version','os','device']}} \
              => {'a':'Mozilla/5.0 (Macintosh; Intel Mac OS X 10_10_5) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/51.0.2704.103 Safari/537.36'} \
-             => {'a':{'name':'Chrome','version':'51.0.2704','os':{'name':'Mac OS X','version':'10.10.5','full':'Mac OS X 10.10.5'},'device':{'name':'Mac'}}}
+             => {'a':{'name':'Chrome','version':'51.0.2704.103','os':{'name':'Mac OS X','version':'10.10.5','full':'Mac OS X 10.10.5'},'device':{'name':'Mac'}}}
+            {'user_agent':{'field':'a','target_field':'a','properties':['name','version']}} \
+             => {'a':'Mozilla/5.0 (Windows NT 10.0) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/120.0.0.0 Safari/537.36 Edg/120.0.0.91'} \
+             => {'a':{'name':'Edge','version':'120.0.0.91'}}
+            {'user_agent':{'field':'a','target_field':'a','properties':['name','version']}} => {'a':'curl/8.5.0'} => {'a':{'name':'curl','version':'8.5.0'}}
             {'user_agent':{'field':'a'}} => {'a':'-'} => {'a':'-','user_agent':{'name':'Other','device':{'name':'Other'},'original':'-'}}
             {'geoip':{'field':'a'}} => {'a':'1.2.3.4'} => {'a':'1.2.3.4','tags':['_geoip_database_unavailable_GeoLite2-City.mmdb']}
             {'foreach':{'field':'a','processor':{'uppercase':{'field':'_ingest._value.k'}}}} => {'a':[{'k':'x'},{'k':'y'}]} => {'a':[{'k':'X'},{'k':'Y'}]}

@@ -106,9 +106,12 @@ final class JsonBuffer {
         return this;
     }
 
-    /** JSON has no NaN or infinity, so those become strings. */
+    /** JSON has no NaN or infinity, so those become strings. The escape tells dynamic mapping that they stand for doubles. */
     void appendDouble(double value) {
-        appendBytes((Double.isFinite(value) ? Double.toString(value) : "\"" + value + "\"").getBytes(UTF_8));
+        String text = Double.isFinite(value)
+                ? Double.toString(value)
+                : Double.isNaN(value) ? "\"Na\\u004e\"" : value > 0 ? "\"Infinit\\u0079\"" : "\"-Infinit\\u0079\"";
+        appendBytes(text.getBytes(UTF_8));
     }
 
     /** @param epochNanos unsigned */

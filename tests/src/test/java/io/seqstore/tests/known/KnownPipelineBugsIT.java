@@ -58,6 +58,25 @@ class KnownPipelineBugsIT extends SharedNode {
         expectFailure("zones-1", () -> assertThat(parsedTime).isEqualTo(lateTime));
     }
 
+    @Test
+    void typesARewrittenOtlpAttributeByItsNaN() {
+        rest.sendRequest("PUT /_ingest/pipeline/tag {'processors':[{'set':{'field':'tag','value':'a'}}]}");
+        assertThat(isNaNTypedAsNumber("unchanged", "_none")).isTrue();
+
+        boolean isNumber = isNaNTypedAsNumber("rewritten", "tag");
+
+        expectFailure("connectors-6", () -> assertThat(isNumber).isTrue());
+    }
+
+    private boolean isNaNTypedAsNumber(String attributeName, String pipelineName) {
+        rest.sendRequest("POST /v1/logs?refresh=true&pipeline=" + pipelineName
+                + " {'resourceLogs':[{'scopeLogs':[{'logRecords':[{'attributes':[{'key':'" + attributeName
+                + "','value':{'doubleValue':'NaN'}}]}]}]}]}");
+        return rest.sendRequest("GET /logs-generic.otel-default/_field_caps?fields=" + attributeName)
+                .requiredAt("/fields/" + attributeName)
+                .has("float");
+    }
+
     private JsonNode runScript(String script) {
         return simulateProcessors("{'script':{'source':'" + script + "'}}", "{'map':{'a':1}}");
     }

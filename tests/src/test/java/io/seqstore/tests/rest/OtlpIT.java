@@ -22,12 +22,15 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OtlpIT extends SharedCluster {
     private static final String ATTRIBUTE = "{'key':'%s','value':{'stringValue':'%s'}}";
@@ -64,6 +67,46 @@ class OtlpIT extends SharedCluster {
                 "POST /logs-generic.otel-default/_search {'aggs':{'s':{'terms':{'field':'service.name'},'aggs':{'a':{'sum':{'field':'amount'}}}}}}",
                 200,
                 "{'aggregations':{'s':{'buckets':[{'key':'checkout','doc_count':3,'a':{'value':12.0}}]}}}");
+    }
+
+    /** A large export is stored as columns. */
+    @ParameterizedTest
+    @CsvSource({"nan, NaN, 1", "positive, Infinity, 1", "negative, -Infinity, 1", "columns, NaN, 1000"})
+    void typesAnAttributeByANonFiniteValue(String dataset, String firstValue, int repeatCount) {
+        String record = "{'attributes':[{'key':'mean','value':{'doubleValue':'%s'}}," + ATTRIBUTE + "]}";
+        for (String value : List.of(firstValue, "2.5", "10.5", "101.0")) {
+            first.checkText(
+                    "POST /v1/logs?refresh=true {'resourceLogs':[{'resource':{'attributes':[%s]},'scopeLogs':[{'logRecords':[%s]}]}]}"
+                            .formatted(
+                                    ATTRIBUTE.formatted("data_stream.dataset", dataset),
+                                    String.join(
+                                            ",",
+                                            Collections.nCopies(repeatCount, record.formatted(value, "label", value)))),
+                    "{}");
+        }
+
+        String path = "/logs-" + dataset + ".otel-default";
+        for (RestChecker node : List.of(first, second)) {
+            node.checkResponse(
+                    "POST " + path + "/_search?preference=_local {'query':{'range':{'mean':{'gte':10,'lte':99}}}}",
+                    200,
+                    "{'hits':{'total':{'value':" + repeatCount + "}}}");
+            node.checkResponse(
+                    "POST " + path + "/_search?preference=_local {'aggs':{'a':{'avg':{'field':'mean'}}}}",
+                    200,
+                    "{'aggregations':{'a':{'value':38.0}}}");
+            node.checkResponse(
+                    "POST " + path + "/_search?preference=_local {'size':1,'query':{'term':{'mean':'" + firstValue
+                            + "'}}}",
+                    200,
+                    "{'hits':{'total':{'value':%d},'hits':[{'_source':{'attributes':{'mean':'%s'}}}]}}"
+                            .formatted(repeatCount, firstValue));
+        }
+        assertThat(second.sendRequest("GET " + path + "/_field_caps?fields=label")
+                        .requiredAt("/fields/label")
+                        .fieldNames())
+                .toIterable()
+                .containsExactly("keyword");
     }
 
     @Test

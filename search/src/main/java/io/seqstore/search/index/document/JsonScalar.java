@@ -3,9 +3,12 @@ package io.seqstore.search.index.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.Set;
 
 /** A reusable JSON value other than an object or array. Its text is unescaped UTF-8, followed by padding. */
 final class JsonScalar {
+    private static final Set<String> NON_FINITE_TEXTS = Set.of("NaN", "Infinity", "-Infinity");
+
     enum ScalarType {
         STRING,
         /** A number whose exact value is in {@link #longValue}. */
@@ -21,6 +24,9 @@ final class JsonScalar {
     int offset;
     int length;
     long longValue;
+
+    /** Whether the source spells this string with an escape sequence. */
+    boolean hasEscapes;
 
     static JsonScalar ofString(String text) {
         return ofBytes(text.getBytes(UTF_8));
@@ -43,6 +49,12 @@ final class JsonScalar {
         }
         this.offset = offset;
         this.length = length;
+        hasEscapes = false;
+    }
+
+    /** The OTLP endpoint spells such a double as a string with a redundant escape, which JSON writers give no ordinary string. */
+    boolean isNonFiniteDouble() {
+        return hasEscapes && NON_FINITE_TEXTS.contains(getText());
     }
 
     String getText() {

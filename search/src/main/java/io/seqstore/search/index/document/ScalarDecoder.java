@@ -94,6 +94,7 @@ final class ScalarDecoder {
         }
         System.arraycopy(bytes, position, text, length, end - position);
         scalar.setValue(ScalarType.STRING, text, 0, length + end - position);
+        scalar.hasEscapes = true;
         return scalar;
     }
 

@@ -251,7 +251,9 @@ final class ValueIndexer {
         }
         FieldMapping field = types.findType(node.path);
         if (field == null) {
-            ValueType valueType = detectType(node, value);
+            // Only the proposal differs from that of a string, so all releases index the value alike under the decided
+            // type.
+            ValueType valueType = value.isNonFiniteDouble() ? ValueType.DOUBLE : detectType(node, value);
             FieldMapping proposed = valueType == null ? null : createField(node, valueType);
             field = proposed != null && types.proposeField(proposed) ? proposed : null;
         }

@@ -271,7 +271,7 @@ final class CommandAnalyzer implements ExpressionAnalyzer.Scope {
                             + "] keys");
         }
         SequencedMap<String, Variable> keys = new LinkedHashMap<>();
-        Map<String, Variable> keysByText = new HashMap<>();
+        Map<List<Object>, Variable> keysByTokens = new HashMap<>();
         SequencedMap<String, Step.Expansion> expansions = new LinkedHashMap<>();
         for (AssignmentContext node : keyNodes) {
             Expression input = Variable.cacheExpression(expressions.analyzeColumn(node.expression(), this));
@@ -280,7 +280,7 @@ final class CommandAnalyzer implements ExpressionAnalyzer.Scope {
             expansions.putLast(getColumnName(node), new Step.Expansion(input, key, /* isDistinct= */ true));
             columns.put(getColumnName(node), input);
             keys.putLast(getColumnName(node), key);
-            keysByText.put(node.expression().getText(), key);
+            keysByTokens.put(expressions.listResolvedTokens(node.expression()), key);
         }
         steps.addAll(expansions.values());
         List<Step.Aggregate> aggregates = new ArrayList<>();
@@ -290,7 +290,7 @@ final class CommandAnalyzer implements ExpressionAnalyzer.Scope {
                     ? null
                     : Variable.cacheExpression(expressions.analyzeCondition(node.expression(), this));
             Expression result = expressions.analyzeColumn(
-                    node.assignment().expression(), new GroupScope(keys, keysByText, condition, aggregates));
+                    node.assignment().expression(), new GroupScope(keys, keysByTokens, condition, aggregates));
             results.putLast(
                     node.assignment().name() == null && condition != null
                             ? new Location(node).getText()
@@ -307,17 +307,17 @@ final class CommandAnalyzer implements ExpressionAnalyzer.Scope {
     /** Outside the arguments of aggregate functions, an expression sees only the keys of its group. */
     private final class GroupScope implements ExpressionAnalyzer.Scope {
         private final Map<String, Variable> keys;
-        private final Map<String, Variable> keysByText;
+        private final Map<List<Object>, Variable> keysByTokens;
         private final @Nullable Expression condition;
         private final List<Step.Aggregate> aggregates;
 
         GroupScope(
                 Map<String, Variable> keys,
-                Map<String, Variable> keysByText,
+                Map<List<Object>, Variable> keysByTokens,
                 @Nullable Expression condition,
                 List<Step.Aggregate> aggregates) {
             this.keys = keys;
-            this.keysByText = keysByText;
+            this.keysByTokens = keysByTokens;
             this.condition = condition;
             this.aggregates = aggregates;
         }
@@ -335,7 +335,7 @@ final class CommandAnalyzer implements ExpressionAnalyzer.Scope {
         @Override
         public @Nullable Expression resolveCall(CallContext call) {
             if (!AggregateFunctions.isAggregate(ExpressionAnalyzer.getFunctionName(call))) {
-                Variable key = keysByText.get(call.getText());
+                Variable key = keysByTokens.get(expressions.listResolvedTokens(call));
                 return key != null && keys.containsValue(key) ? key : null;
             }
             aggregates.add(AggregateFunctions.bind(

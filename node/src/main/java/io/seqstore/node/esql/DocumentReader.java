@@ -212,7 +212,10 @@ final class DocumentReader {
         FieldMapping keyword = field.getKind() == FieldKind.TEXT && !field.isUntyped()
                 ? Field.findKeyword(field.getMapping(), context.getView().getCatalog())
                 : null;
-        return keyword == null || context.getView().getFields().hasIgnoredValues(keyword.name())
+        return keyword == null
+                        || context.getView().getFields().hasIgnoredValues(keyword.name())
+                        || Field.hasMemberField(
+                                keyword.name(), context.getView().getCatalog())
                 ? null
                 : context.getView().getField(keyword.name());
     }

@@ -127,6 +127,9 @@ public final class EsqlQuery {
                 .values()
                 .stream()
                 .map(field -> unsignedNames.contains(field.name()) ? field.toUnindexed(DataType.UNSIGNED_LONG) : field)
+                .map(field -> indices.stream().anyMatch(index -> FieldResolver.hasSharedKeyword(field, index.catalog))
+                        ? field.toUnindexed(field.type())
+                        : field)
                 .toList();
         int maxHitCount = indices.stream()
                 .mapToInt(entry -> entry.index.settings().get(IndexSettings.MAX_RESULT_WINDOW))

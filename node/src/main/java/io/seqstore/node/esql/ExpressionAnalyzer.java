@@ -21,6 +21,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,22 @@ final class ExpressionAnalyzer {
 
     static String getFunctionName(CallContext call) {
         return call.name().getText().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns the text of each token of {@code node}, or its value if it is a parameter. Equal lists are equal expressions. */
+    List<Object> listResolvedTokens(ParserRuleContext node) {
+        List<Object> tokens = new ArrayList<>();
+        collectResolvedTokens(node, tokens);
+        return tokens;
+    }
+
+    private void collectResolvedTokens(ParseTree node, List<Object> tokens) {
+        if (node.getPayload() instanceof Token token) {
+            tokens.add(token.getType() == EsqlLexer.PARAMETER ? parameters.getValue(token) : token.getText());
+        }
+        for (int index = 0; index < node.getChildCount(); index++) {
+            collectResolvedTokens(node.getChild(index), tokens);
+        }
     }
 
     Invocation createInvocation(String name, ParserRuleContext node, List<Expression> arguments) {

@@ -96,6 +96,12 @@ record Field(String name, DataType type, String problem, String indexedName, int
                 .orElse(null);
     }
 
+    /** Returns whether a member of the sources has a field at {@code path}, whose name a multi-field then shares. */
+    static boolean hasMemberField(String path, MappedFields catalog) {
+        return catalog.getMapping().getField(path) != null
+                || catalog.getDynamicFields().findField(path) != null;
+    }
+
     /** Returns whether every numeric variant of {@code name} is an integer. A column of signed and unsigned ones is a double. */
     static boolean hasOnlyIntegers(String name, MappedFields catalog) {
         return catalog.getVariants(name).stream()

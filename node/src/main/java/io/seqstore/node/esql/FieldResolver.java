@@ -69,6 +69,13 @@ final class FieldResolver {
                 && !catalog.getVariants(field.indexedName()).isEmpty();
     }
 
+    /** Returns whether a key of the sources, such as {@code message.keyword}, has the name of the keyword of the text {@code field}. */
+    static boolean hasSharedKeyword(Field field, MappedFields catalog) {
+        return !field.indexedName().isEmpty()
+                && !field.hasExactIndex()
+                && Field.hasMemberField(field.indexedName(), catalog);
+    }
+
     private static void addFlattenedKeys(
             Collection<String> patterns, MappedFields catalog, SortedMap<String, Field> fields) {
         if (!catalog.getMapping().hasFlattenedField()) {

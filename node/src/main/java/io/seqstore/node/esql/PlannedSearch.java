@@ -100,6 +100,10 @@ public final class PlannedSearch implements QueryDefinition {
                     : FieldResolver.hasUnrelatedKeyword(planned, view.catalog())) {
                 throw createStaleFieldError(planned.name());
             }
+            // A coordinator of release 0.4.0 would only repeat its plan.
+            if (!plan.definition.allowsRelease4() && FieldResolver.hasSharedKeyword(planned, view.catalog())) {
+                throw createStaleFieldError(planned.name());
+            }
         }
         if (plan.definition.requiresAllFields() && !shardFields.isEmpty()) {
             throw createStaleFieldError(shardFields.keySet().iterator().next());

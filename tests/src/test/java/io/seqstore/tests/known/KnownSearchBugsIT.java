@@ -70,6 +70,20 @@ class KnownSearchBugsIT extends SharedNode {
         expectFailure("hidden-key", () -> assertThat(types.has("keyword")).isTrue());
     }
 
+    @Test
+    void filtersATextBesideAKeyPastTheFieldLimitInEsql() {
+        createIndex("full", "{'settings':{'index.mapping.total_fields.limit':1}}", "{'message':'stopped'}");
+        rest.indexDocuments("full", List.of("{'message.other':'stopped'}"));
+        String request = "POST /_query {'query':'FROM full | WHERE message IS NULL | STATS COUNT(*)'}";
+        rest.checkResponse(request, 200, "{'values':[[1]]}");
+        rest.indexDocuments("full", List.of("{'message.keyword':'stopped'}"));
+
+        int status = rest.exchangeRequest(request).status();
+
+        assertThat(status).isIn(200, 400);
+        expectFailure("connectors-9", () -> assertThat(status).isEqualTo(200));
+    }
+
     private JsonNode fetchFirstValue(String query) {
         return rest.sendRequest("POST /_query {'query':'" + query + "'}").requiredAt("/values/0/0");
     }

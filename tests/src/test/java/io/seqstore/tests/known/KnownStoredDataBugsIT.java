@@ -75,6 +75,18 @@ class KnownStoredDataBugsIT {
                 "reports-2", "zoned", "{'range':{'time':{'lt':'2026-07-01T11:30:00Z','format':'date_optional_time'}}}");
     }
 
+    @Test
+    void findsALineWithAKeyThatHasTheNameOfAMultiFieldInEsql() {
+        String request = "POST /_query {'query':'FROM %s-keyed | WHERE message IS NULL | STATS COUNT(*)'}";
+        rest.checkResponse(request.formatted("new"), 200, "{'values':[[1]]}");
+
+        long rowCount = rest.sendRequest(request.formatted("old"))
+                .requiredAt("/values/0/0")
+                .asLong();
+
+        expectFailure("connectors-9", () -> assertThat(rowCount).isOne());
+    }
+
     private static void checkMatch(String bugId, String indexSuffix, String query) {
         assertThat(countMatches("new-" + indexSuffix, query)).isOne();
 
@@ -106,6 +118,10 @@ class KnownStoredDataBugsIT {
         rest.sendRequest("PUT /" + prefix
                 + "-zoned {'mappings':{'properties':{'time':{'type':'date','format':'yyyy-MM-dd HH:mm z'}}}}");
         rest.indexDocuments(prefix + "-zoned", List.of("{'time':'2026-07-01 12:00 BST'}"));
+        rest.sendRequest(
+                "PUT /" + prefix
+                        + "-keyed {'mappings':{'properties':{'message':{'type':'text','fields':{'keyword':{'type':'keyword'}}}}}}");
+        rest.indexDocuments(prefix + "-keyed", List.of("{'message.keyword':'stopped'}"));
         rest.sendRequest("POST /" + prefix + "-*/_flush");
     }
 

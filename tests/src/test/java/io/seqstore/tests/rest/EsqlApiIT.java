@@ -142,6 +142,67 @@ class EsqlApiIT extends SharedCluster {
     }
 
     @Test
+    void matchesACallWithAKeyByItsTokensAndParameterValues() {
+        String query = "ROW n = 1.2345 | STATS a = ROUND(n, ?) BY b = ROUND(n, ?), n";
+        assertThat(sendQuery("?format=tsv", query, ",'params':[1,3]").text())
+                .isEqualTo("a\tb\tn\n1.2\t1.235\t1.2345\n");
+
+        String ungroupedQuery = "ROW n = 1.2345 | STATS a = ROUND(n, ?) BY b = ROUND(n, ?)";
+        assertThat(sendQuery("?format=tsv", ungroupedQuery, ",'params':[1,1]").text())
+                .isEqualTo("a\tb\n1.2\t1.2\n");
+        assertError(sendQuery("", ungroupedQuery, ",'params':[1,3]"), 400, "column [n] must be a key");
+        assertRows(
+                "ROW a = true, NOTa = true | STATS b = TO_STRING(NOT a) BY TO_STRING(NOTa), a",
+                "[['false','true',true]]");
+    }
+
+    @Test
+    void takesAnArrayParameterAsOneCell() {
+        addDocuments("listed", "{'n':1}", "{'n':2}", "{'n':3}");
+        String parameters = ",'params':[{'list':[1,2]}]";
+
+        JsonResponse response = sendQuery("", "FROM listed | WHERE n IN (?list) | STATS COUNT(*)", parameters);
+
+        assertThat(response.requireSuccess().get("values")).hasToString("[[0]]");
+        assertThat(response.headers().allValues("Warning").toString()).contains("n IN (?list)");
+        assertThat(sendQuery("", "FROM listed | WHERE MV_CONTAINS(?list, n) | STATS COUNT(*)", parameters)
+                        .requireSuccess()
+                        .get("values"))
+                .hasToString("[[2]]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            dynamic | {}
+            explicit | {'properties':{'message':TEXT}}
+            strict | {'dynamic':'strict','properties':{'message':TEXT}}
+            keywords | {'dynamic_templates':[{'k':{'match':'keyword','mapping':{'type':'keyword'}}}]}
+            strict-flat | {'dynamic':'strict','subobjects':false,'properties':{'message':TEXT}}
+            flat | {'subobjects':false,'properties':{'message':TEXT}}
+            """)
+    void ignoresAKeyWithTheNameOfAMultiField(String indexPrefix, String mapping) {
+        String index = indexPrefix + "-multi-field";
+        String text = "{'type':'text','fields':{'keyword':{'type':'keyword','ignore_above':256}}}";
+        createIndex(index, "{'mappings':" + mapping.replace("TEXT", text) + "}");
+        addDocuments(index, "{'message':'started'}");
+        addDocuments(
+                index,
+                "{'message':'stopped','message.keyword':'stopped'}",
+                "{'message.keyword':'stopped'}",
+                "{'message.keyword':{'a':1}}");
+
+        assertRows("FROM " + index + " | WHERE message == 'stopped' | STATS COUNT(*)", "[[1]]");
+        assertRows("FROM " + index + " | WHERE message IS NULL | STATS COUNT(*)", "[[2]]");
+        assertRows(
+                "FROM " + index + " | STATS COUNT(*) BY message | SORT message",
+                "[[1,'started'],[1,'stopped'],[2,null]]");
+
+        addDocuments(index, "{'message':['stopped','" + "x".repeat(300) + "']}");
+        assertRows("FROM " + index + " | WHERE message == 'stopped' | STATS COUNT(*)", "[[1]]");
+        assertRows("FROM " + index + " | WHERE message IS NOT NULL | STATS COUNT(*)", "[[3]]");
+    }
+
+    @Test
     void seesFieldsAndTypesThatWereJustAdded() {
         for (int count = 1; count <= 10; count++) {
             addDocuments("growing", "{'field" + count + "':1}");

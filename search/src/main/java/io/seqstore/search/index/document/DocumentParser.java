@@ -67,7 +67,7 @@ final class DocumentParser {
         } else {
             scanner.skipValue();
             if (node.role != Role.SKIPPED) {
-                resolver.reportIgnored(node.path);
+                resolver.reportIgnored(node.ignoredPath);
             }
         }
     }

@@ -59,6 +59,9 @@ final class PathNode {
     /** Whether no dynamic template applies to an object at this path. */
     boolean plainObject;
 
+    /** What {@code _ignored} names for a refused value. */
+    String ignoredPath;
+
     boolean hiddenByNesting;
 
     /** Whether an object at a prefix of {@link #path} is not indexed, so that a source can have further values at the path. */
@@ -89,6 +92,7 @@ final class PathNode {
     PathNode(String objectPath, String path, String name, boolean hasPlainPath) {
         this.objectPath = objectPath;
         this.path = path;
+        ignoredPath = path;
         this.hasPlainPath = hasPlainPath;
         hasBlankName = name.isBlank();
         isTimestamp = path.equals(FieldMapping.TIMESTAMP_NAME);

@@ -1,6 +1,7 @@
 package io.seqstore.search.index.document;
 
 import io.seqstore.search.index.document.PathNode.Role;
+import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
@@ -161,6 +162,7 @@ final class PathResolver {
             }
         }
         node.role = (role == Role.DYNAMIC || role == Role.FLATTENED_KEY) && node.hasBlankName ? Role.IGNORED : role;
+        node.ignoredPath = node.role == Role.IGNORED ? selectIgnoredPath(path) : path;
         node.containerCount = containerCount;
         node.hiddenByNesting = mapping.isHiddenByNesting(path);
         node.encoder = null;
@@ -172,6 +174,20 @@ final class PathResolver {
         } else if (node.role == Role.FLATTENED_KEY) {
             assignKeyRole(node);
         }
+    }
+
+    /**
+     * ES|QL takes a multi-field in {@code _ignored} for an omitted value of its text. A refused member with that name is therefore
+     * reported like the object that it stands for.
+     */
+    private String selectIgnoredPath(String path) {
+        FieldMapping parent = mapping.getField(Mapping.getParentPath(path));
+        return parent != null
+                        && parent.kind() == FieldKind.TEXT
+                        && parent.multiFields().stream()
+                                .anyMatch(field -> field.name().equals(path))
+                ? parent.name()
+                : path;
     }
 
     /** A dotted name beside a flattened field is a dynamic field, whose type also applies to the key of the same path. */

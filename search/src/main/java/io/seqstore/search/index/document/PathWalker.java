@@ -73,7 +73,7 @@ final class PathWalker {
         }
         if (node.role != Role.SKIPPED && !node.equals(lastRefusedObject)) {
             lastRefusedObject = node;
-            resolver.reportIgnored(node.path);
+            resolver.reportIgnored(node.ignoredPath);
         }
         return false;
     }

@@ -199,7 +199,7 @@ final class ValueIndexer {
             return;
         }
         if (!indexEstimate(node, value)) {
-            reportIgnored(node.path, /* isField= */ encoder != null);
+            reportIgnored(node.ignoredPath, /* isField= */ encoder != null);
         }
         if (encoder != null) {
             indexMultiFields(encoder, value);

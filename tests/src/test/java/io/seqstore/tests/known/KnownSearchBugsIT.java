@@ -72,7 +72,8 @@ class KnownSearchBugsIT extends SharedNode {
 
     @Test
     void filtersATextBesideAKeyPastTheFieldLimitInEsql() {
-        createIndex("full", "{'settings':{'index.mapping.total_fields.limit':1}}", "{'message':'stopped'}");
+        rest.sendRequest("PUT /full {'settings':{'index.mapping.total_fields.limit':1}}");
+        rest.indexDocuments("full", List.of("{'message':'stopped'}"));
         rest.indexDocuments("full", List.of("{'message.other':'stopped'}"));
         String request = "POST /_query {'query':'FROM full | WHERE message IS NULL | STATS COUNT(*)'}";
         rest.checkResponse(request, 200, "{'values':[[1]]}");

@@ -4,6 +4,6 @@
 
 **Cause.** A round released only the outputs of stored items. Those with status 409 filled the eighth at which a pass stops, so the bulk ended for lack of progress.
 
-**Fix.** A round releases the output of every item that is not resent, and any final result is progress. An item that a write block refused keeps its output, because a later round can defer it again.
+**Fix.** A round releases the output of every item that is not resent, and any final result is progress.
 
 **Test.** `HeldBulkMemoryIT.resentBulkContinuesAfterItsConflicts`, which failed before.

@@ -8,7 +8,6 @@ Generation 1,000,000 also sorted before 999,999.
 
 **Fix.** Both use the order that aliases already had, now `IndexNames.GENERATION_ORDER`. The date only breaks ties.
 
-**Cost.** Indices of a stream that was deleted and created again now interleave by generation. If both lives are restored into one stream, the highest
-generation takes the writes, even if it is older. A live write index keeps its role.
+**Cost.** Indices of a stream that was deleted and created again now interleave by generation. [thirteenth-1](thirteenth-1-write-index-of-a-recreated-stream.md) keeps the write role right.
 
 **Test.** `RestorePlanTest#laterGenerationIsTheWriteIndexInAnyOrderOfRestores` failed without the fix.

@@ -27,6 +27,20 @@ public final class VoterLinks {
 
     /** Returns the most votes that one of {@code voters} could get from them. One that does not answer is no candidate. */
     public CompletableFuture<Integer> countMaxVotes(List<NodeAddress> voters) {
+        return countVotes(voters)
+                .reduce(CompletableFuture.completedFuture(0), (left, right) -> left.thenCombine(right, Math::max));
+    }
+
+    /** Returns whether each of {@code nodes}, which need no vote, can connect to all others. */
+    public CompletableFuture<Boolean> areAllLinked(List<NodeAddress> nodes) {
+        return countVotes(nodes)
+                .reduce(
+                        CompletableFuture.completedFuture(nodes.size()),
+                        (left, right) -> left.thenCombine(right, Math::min))
+                .thenApply(count -> count == nodes.size());
+    }
+
+    private Stream<CompletableFuture<Integer>> countVotes(List<NodeAddress> voters) {
         return voters.stream()
                 .map(voter -> messenger
                         .request(
@@ -40,8 +54,7 @@ public final class VoterLinks {
                                                 (other, writer) -> writer.writeString(other.toString())),
                                 PING_TIMEOUT.multipliedBy(2))
                         .thenApply(response -> response.readVarInt() + 1)
-                        .exceptionally(_ -> 0))
-                .reduce(CompletableFuture.completedFuture(0), (left, right) -> left.thenCombine(right, Math::max));
+                        .exceptionally(_ -> 0));
     }
 
     private CompletableFuture<Integer> countReachableNodes(Stream<NodeAddress> addresses) {

@@ -124,7 +124,10 @@ public final class FailureDetector {
     public List<Command> computeStateChanges(ClusterMetadata metadata) {
         long minTimeoutMillis = isMajoritySilent(metadata) ? getMaxTimeoutMillis() : timeoutMillis;
         updateMetadataProgress(metadata);
-        boolean isMajorityStale = isMajorityStale(metadata);
+        if (isMajorityStale(metadata)) {
+            // The likelier fault is the controller's, and the last nodes to catch up after it need their whole timeout.
+            observations.values().forEach(observation -> observation.progressAtMillis = nowMillis);
+        }
         List<Command> commands = new ArrayList<>();
         for (NodeMetadata node : metadata.getNodes()) {
             Observation observation = getObservation(node.name(), node.incarnation());
@@ -133,9 +136,7 @@ public final class FailureDetector {
                     ? Math.clamp(computeLoadedTimeoutMillis(observation), minTimeoutMillis, getMaxTimeoutMillis())
                     : minTimeoutMillis;
             NodeState state = node.state();
-            if (observation.disconnected
-                    || silenceMillis > absenceTimeoutMillis
-                    || (isStale(observation) && !isMajorityStale)) {
+            if (observation.disconnected || silenceMillis > absenceTimeoutMillis || isStale(observation)) {
                 state = NodeState.ABSENT;
             } else if (observation.heartbeat != null && silenceMillis <= timeoutMillis / 2) {
                 state = observation.heartbeat.stopping() ? NodeState.STOPPING : NodeState.LIVE;
@@ -207,7 +208,9 @@ public final class FailureDetector {
         int staleSurplus = 0;
         for (NodeMetadata node : metadata.getNodes()) {
             Observation observation = getObservation(node.name(), node.incarnation());
-            if (!observation.disconnected && nowMillis - observation.heardAtMillis <= timeoutMillis) {
+            if (node.descriptor().hasDataRole()
+                    && !observation.disconnected
+                    && nowMillis - observation.heardAtMillis <= timeoutMillis) {
                 staleSurplus += nowMillis - observation.progressAtMillis > timeoutMillis ? 1 : -1;
             }
         }

@@ -135,6 +135,28 @@ class FailureDetectorTest {
     }
 
     @Test
+    void lastNodeToCatchUpAfterMostGetsItsWholeTimeout() {
+        stopMetadata("b", "c");
+        advanceTime(60_000, "a", "b", "c");
+        staleVersions.remove("b");
+
+        assertThat(advanceTime(4_000, "a", "b", "c")).isEmpty();
+        assertThat(advanceTime(2_500, "a", "b", "c")).containsExactly("c");
+    }
+
+    @Test
+    void dedicatedControllersDoNotOutvoteTheDataNodesThatAreBehind() {
+        for (String name : List.of("x", "y", "z")) {
+            var descriptor =
+                    new NodeDescriptor(name, "rack", name, new Endpoint(name, 1), new Endpoint(name, 2), true, false);
+            commitCommands(List.of(new Command.RegisterNode(descriptor, 0, 1, "disk", 0, 0)));
+        }
+        stopMetadata("a", "b", "c");
+
+        assertThat(advanceTime(60_000, "a", "b", "c", "x", "y", "z")).isEmpty();
+    }
+
+    @Test
     void timeOfSilenceDoesNotCountAsAWaitForMetadata() {
         stopMetadata("c");
         assertThat(advanceTime(60_000, "a", "b")).containsExactly("c");

@@ -116,11 +116,8 @@ public final class BulkResults {
 
     /** Returns the items that were not applied because their index has a write block. */
     public IntStream findBlockRefusals() {
-        return IntStream.range(0, bulk.mayHaveFailures() ? getItemCount() : 0).filter(this::isBlockRefusal);
-    }
-
-    public boolean isBlockRefusal(int itemIndex) {
-        return getOutcome(itemIndex) == WriteOutcome.FAILED && WriteBlock.isRefusal(getFailure(itemIndex));
+        return IntStream.range(0, bulk.mayHaveFailures() ? getItemCount() : 0)
+                .filter(index -> getOutcome(index) == WriteOutcome.FAILED && WriteBlock.isRefusal(getFailure(index)));
     }
 
     /** Returns the items that were certainly not applied, because of overload or unavailability. */

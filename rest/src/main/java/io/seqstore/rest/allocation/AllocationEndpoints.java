@@ -278,8 +278,7 @@ public final class AllocationEndpoints {
         List<NodeAddress> addresses = remainingNodes.stream()
                 .map(name -> metadata.getNode(name).getAddress())
                 .toList();
-        // Every node answers this request, also one without a vote.
-        return controller.getVoterLinks().countMaxVotes(addresses).join() == 2 ? List.of() : remainingNodes;
+        return controller.getVoterLinks().areAllLinked(addresses).join() ? List.of() : remainingNodes;
     }
 
     private static String getNodeName(RestRequest request) {

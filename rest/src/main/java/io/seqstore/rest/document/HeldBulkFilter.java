@@ -56,13 +56,13 @@ public record HeldBulkFilter(RequestFilter next, MetadataAccess metadataAccess, 
                 clientType.getHoldTimeout(request));
     }
 
-    /** A missing index is created. With one writable shard, items without an id go there. */
+    /** A missing index is created, and a named one with a block refuses at once. With one writable shard, items without an id go there. */
     private boolean isWritable(RestRequest request, String name) {
         ClusterMetadata metadata = metadataAccess.getMetadata();
         try {
             IndexMetadata index = Catalog.findWriteIndex(metadata, name);
             return index == null
-                    || (!index.settings().isWriteBlocked()
+                    || ((!index.settings().isWriteBlocked() || index.name().equals(name))
                             && !lacksPipeline(request, metadata, index.settings())
                             && !metadata.getShards(index).stream()
                                     .allMatch(shard ->

@@ -93,6 +93,9 @@ final class PipelineRunner {
     /** The working memory of the current document, which it would need in any bulk. */
     private long documentBytes;
 
+    /** Whether earlier items have outputs, which a resend of the current document does not have beside it. */
+    private boolean followsOutputs;
+
     private long processingNanos;
 
     private @Nullable StoreException earlierSliceRefusal;
@@ -190,8 +193,7 @@ final class PipelineRunner {
             int length = items.getOutputLength(itemIndex);
             if (Arrays.binarySearch(resentIndices, itemIndex) >= 0) {
                 outputBytes += length;
-            } else if (length > 0 && !results.isBlockRefusal(itemIndex)) {
-                // A later round can still defer and resend an item that a block has refused.
+            } else if (length > 0) {
                 applyUpsertResult(items, results, itemIndex);
                 items.dropOutput(itemIndex);
                 releasedBytes += length;
@@ -258,7 +260,7 @@ final class PipelineRunner {
         } catch (StoreException failure) {
             // The body and a slice take at most three quarters of the limit.
             long quarterBytes = body.getMemoryLimitBytes() / 4;
-            throw byteCount > quarterBytes || documentBytes + byteCount > 3 * quarterBytes
+            throw (byteCount > quarterBytes && !followsOutputs) || documentBytes + byteCount > 3 * quarterBytes
                     ? failure
                     : new StoreException(429, failure.getType(), failure.getReason());
         }
@@ -409,6 +411,7 @@ final class PipelineRunner {
             long treeBytes = Json.estimateTreeBytes(item.source(), item.sourceOffset(), item.sourceLength())
                     + (isUpdate ? (long) Character.BYTES * item.sourceLength() : 0);
             documentBytes = 0;
+            followsOutputs = outputBytes > 0 && !header.target().getName().isChosenByPipeline();
             reserveWorkingMemory(treeBytes);
             if (!(IngestDocument.parseJson(item.source(), item.sourceOffset(), item.sourceLength(), false)
                     instanceof ObjectNode root)) {

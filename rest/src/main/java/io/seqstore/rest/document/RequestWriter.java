@@ -205,6 +205,7 @@ final class RequestWriter {
             return CompletableFuture.completedFuture(results);
         }
         int[] blockedItemIndices = results.findBlockRefusals()
+                .filter(items::isRepeatable)
                 .filter(index -> {
                     WriteTarget target = items.getHeader(index).target();
                     return target.isDataStream()
@@ -243,6 +244,7 @@ final class RequestWriter {
     /** The {@link PinVerifier} decides on a resend to another index than the write index. */
     private static void convertBlockRefusals(WriteItems items, BulkResults results) {
         results.findBlockRefusals()
+                .filter(items::isRepeatable)
                 .filter(index -> items.getHeader(index).target().findRedirect() == null)
                 .boxed()
                 .collect(Collectors.groupingBy(index -> items.getHeader(index).target()))

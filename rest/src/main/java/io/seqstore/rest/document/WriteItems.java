@@ -14,6 +14,7 @@ import io.seqstore.node.write.BulkWrite;
 import io.seqstore.node.write.RetryCancellation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,8 @@ final class WriteItems {
     private final int maxDocumentBytes;
     private final List<Item> items = new ArrayList<>();
     private final Map<WriteTarget.Name, WriteTarget> targets = new HashMap<>();
+
+    private final BitSet droppedOutputs = new BitSet(0);
 
     /** By item index, whether a later item of the request has already reached the same document. */
     private IntPredicate isOvertaken = _ -> false;
@@ -149,6 +152,12 @@ final class WriteItems {
     void dropOutput(int itemIndex) {
         Item item = items.get(itemIndex);
         setItem(itemIndex, new Item(item.header, body, 0, 0, item.isProcessed, item.failure));
+        droppedOutputs.set(itemIndex);
+    }
+
+    /** Returns false once the item's output is dropped, which makes its result final. */
+    boolean isRepeatable(int itemIndex) {
+        return !droppedOutputs.get(itemIndex);
     }
 
     /** Returns 0 if the item's source is in the body. */

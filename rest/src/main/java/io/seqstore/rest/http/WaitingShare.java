@@ -36,6 +36,12 @@ final class WaitingShare {
     private @Nullable Claim turnHolder;
     private long turnStartNanos;
 
+    /** The last request of each tenant that got the turn, until it stops. No other one takes that tenant beyond its half. */
+    private final Map<String, Claim> turnTakersByTenant = new HashMap<>();
+
+    /** The metadata only suggests that a request will wait. While none does, this one proceeds, so that they do not wait for each other. */
+    private @Nullable Claim probe;
+
     enum Grant {
         REFUSED,
         FROM_SHARE,
@@ -127,13 +133,15 @@ final class WaitingShare {
             // New requests would otherwise fill the share with bodies that have no memory to be parsed.
             if (heldBytes == 0
                     && !hasTurn()
+                    && !equals(probe)
                     && tenantTotals.getBytes(State.QUEUED) + tenantTotals.getBytes(State.BLOCKED) > 0) {
                 setState(State.BLOCKED);
                 return Grant.REFUSED;
             }
-            if (totals.heldBytes > heldBytes
-                    && totals.heldBytes + addedBytes > halfBytes
-                    && ((!isParsed && tenantTotals.getBytes(State.STALLED) > 0) || !isWritable.getAsBoolean())) {
+            if (totals.heldBytes + addedBytes > halfBytes
+                    && ((!isParsed && tenantTotals.getBytes(State.STALLED) > 0) || !isWritable.getAsBoolean())
+                    && !tryBecomeProbe()
+                    && totals.heldBytes > heldBytes) {
                 setState(State.BLOCKED);
                 return Grant.REFUSED;
             }
@@ -147,6 +155,7 @@ final class WaitingShare {
                 grant = Grant.FROM_RESERVE;
             } else if (isTurnAvailable() && isEligibleForTurn() && !hasPredecessor()) {
                 turnHolder = this;
+                turnTakersByTenant.put(tenant, this);
                 turnStartNanos = clockNanos.getAsLong();
                 grant = Grant.FROM_TURN;
             } else {
@@ -156,12 +165,26 @@ final class WaitingShare {
             return grant;
         }
 
+        private boolean tryBecomeProbe() {
+            if (probe == null
+                    && (heldBytes > 0 || totals.heldBytes == 0)
+                    && totals.getBytes(State.STALLED) == 0
+                    && totals.heldBytes <= shareBytes) {
+                probe = this;
+            }
+            return equals(probe);
+        }
+
         private boolean hasTurn() {
             return equals(turnHolder);
         }
 
         private boolean isEligibleForTurn() {
-            return totals.regularBytes - regularBytes <= maxOtherBytes;
+            Totals tenantTotals = totalsByTenant.get(tenant);
+            return totals.regularBytes - regularBytes <= maxOtherBytes
+                    && (tenantTotals == null
+                            || tenantTotals.heldBytes < halfBytes
+                            || equals(turnTakersByTenant.getOrDefault(tenant, this)));
         }
 
         /** Requests poll, so a strict order would leave the turn unused. Only one that queued before this one arrived goes first. */
@@ -181,6 +204,7 @@ final class WaitingShare {
         void releaseAll() {
             markAsStalled();
             setHeldBytes(0, 0);
+            probe = equals(probe) ? null : probe;
         }
 
         void markAsStalled() {
@@ -203,6 +227,9 @@ final class WaitingShare {
             }
             if (state != State.ACTIVE && hasTurn()) {
                 turnHolder = null;
+            }
+            if (state == State.BLOCKED || state == State.STALLED) {
+                turnTakersByTenant.remove(tenant, this);
             }
         }
 

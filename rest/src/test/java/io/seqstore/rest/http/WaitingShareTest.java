@@ -161,6 +161,30 @@ class WaitingShareTest {
         assertThat(parsed.tryGrowBy(1000)).isTrue();
     }
 
+    /** The metadata suggests an outage, but each of these bulks would end with errors for a few lines. */
+    @Test
+    void blockedRequestsDoNotWaitOnlyForEachOther() {
+        List<Request> requests = List.of(startRequest("red", 2500), startRequest("red", 2500));
+
+        for (Request request : requests) {
+            assertThat(request.tryGrowBy(1000)).isTrue();
+            request.reservation.releaseAll();
+        }
+    }
+
+    @Test
+    void slowUploadsOfOneTenantDoNotAllPassItsHalf() {
+        List<Request> uploads =
+                Stream.generate(() -> startRequest("slow", 500)).limit(10).toList();
+        assertThat(uploads.getFirst().tryGrowBy(1000)).isTrue();
+
+        for (Request upload : uploads.subList(1, uploads.size())) {
+            nowNanos += TimeUnit.SECONDS.toNanos(1);
+            startRequest("green", 2000).reservation.releaseAll();
+            assertThat(upload.tryGrowBy(1000)).isFalse();
+        }
+    }
+
     @Test
     void holdsARequestWithoutAClaimOnlyWithinTheHalf() {
         startRequest("red", 4000).stall();
@@ -325,12 +349,14 @@ class WaitingShareTest {
             if (isForeseen) {
                 assertThat(budget.getReservedBytes())
                         .as("memory of unwritable tenants, seed=%d", seed)
-                        .isLessThanOrEqualTo(Math.max(LIMIT_BYTES / 2, maxRequiredBytes));
+                        .isLessThanOrEqualTo(LIMIT_BYTES / 2 + maxRequiredBytes);
             }
-            // Only odd seeds have refusals that the metadata does not show, and with them the known bug fifth-2.
-            if (seed % 2 == 0 || budget.getReservedBytes() <= 3L * LIMIT_BYTES / 2) {
+            // Outages that interrupt uploads or do not show in the metadata can reach the known bug fifth-2.
+            if (isForeseen || budget.getReservedBytes() <= 3L * LIMIT_BYTES / 2) {
                 assertThat(requests)
-                        .as("only tenants with an outage wait, seed=%d", seed)
+                        .as(
+                                "only tenants with an outage wait, seed=%d reservedBytes=%d",
+                                seed, budget.getReservedBytes())
                         .allMatch(request -> failedTenants.contains(request.tenant));
             }
             Request standard = new Request("standard", /* isAbleToWait= */ false);

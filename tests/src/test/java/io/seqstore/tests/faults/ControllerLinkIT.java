@@ -62,6 +62,10 @@ class ControllerLinkIT {
             assertThat(answer.required("reasons").toString()).contains("[node-2, node-3] do not reach each other");
             scenario.healNetwork();
             waitUntil("node-1 can be stopped again", isSafe);
+
+            scenario.blockConnections("node-2", "node-3");
+
+            assertThat(fetchAnswer.get().required("reasons").toString()).contains("do not reach each other");
         }
     }
 

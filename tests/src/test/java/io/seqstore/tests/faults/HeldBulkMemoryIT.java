@@ -1,6 +1,7 @@
 package io.seqstore.tests.faults;
 
 import static io.seqstore.tests.Polling.waitUntil;
+import static io.seqstore.tests.harness.KnownBug.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -299,6 +300,60 @@ class HeldBulkMemoryIT {
             JsonResponse response = client.post("/source/_bulk?pipeline=first", SMALL_BULK.repeat(100));
 
             assertThat(response.text()).contains("\"errors\":false");
+        }
+    }
+
+    /** The outputs of the refused lines exceed the limit in total. */
+    @Test
+    void bulkContinuesAfterLinesThatABlockRefuses() throws Exception {
+        try (TestCluster cluster = startSmallNode()) {
+            JsonClient client = cluster.getClient().withHeader("x-elastic-client-meta", JAVA_METADATA);
+            Map<String, Object> add = Map.of("set", Map.of("field", "large", "value", "x".repeat(100_000)));
+            client.put("/_ingest/pipeline/add", Map.of("processors", List.of(add)))
+                    .requireSuccess();
+            client.put("/blocked", Map.of("settings", Map.of("blocks.write", true)))
+                    .requireSuccess();
+            String bulk = SMALL_BULK.replace("{}", "{\"_index\":\"blocked\"}").repeat(100) + SMALL_BULK;
+
+            List<String> statuses = client.post("/logs/_bulk?pipeline=add", bulk)
+                    .requireSuccess()
+                    .findValuesAsText("status");
+
+            assertThat(statuses.subList(0, 100)).containsOnly("403");
+            assertThat(statuses.getLast()).isEqualTo("201");
+        }
+    }
+
+    /** The tree of the last line takes 4.8 MB, and the outputs before it 5 MB. */
+    @Test
+    void longLineWaitsUntilTheOutputsBeforeItAreStored() throws Exception {
+        try (TestCluster cluster = startSmallNode()) {
+            JsonClient client = cluster.getClient().withHeader("x-elastic-client-meta", JAVA_METADATA);
+            Map<String, Object> add = Map.of("set", Map.of("field", "large", "value", "x".repeat(100_000)));
+            client.put("/_ingest/pipeline/add", Map.of("processors", List.of(add)))
+                    .requireSuccess();
+            String longItem = SMALL_BULK.replace("\"x", "\"" + "x".repeat(300_000));
+
+            JsonResponse response = client.post("/logs/_bulk?pipeline=add", SMALL_BULK.repeat(50) + longItem);
+
+            assertThat(response.text()).contains("\"errors\":false");
+        }
+    }
+
+    /** The body takes 6.5 MB, and the tree of the long line 2 MB. */
+    @Test
+    void storesALongLineThatFitsOnlyWithoutTheBodyOfItsBulk() throws Exception {
+        try (TestCluster cluster = startSmallNode()) {
+            JsonClient client = cluster.getClient().withHeader("x-elastic-client-meta", JAVA_METADATA);
+            Map<String, Object> add = Map.of("set", Map.of("field", "a", "value", 1));
+            client.put("/_ingest/pipeline/add", Map.of("processors", List.of(add)))
+                    .requireSuccess();
+            String longItem = "{\"index\":{\"pipeline\":\"add\"}}\n{\"text\":\"" + "x".repeat(125_000) + "\"}\n";
+            assertThat(client.post("/logs/_bulk", longItem).text()).contains("\"errors\":false");
+
+            JsonResponse response = client.post("/logs/_bulk", BULK.repeat(13) + longItem);
+
+            expectFailure("twelfth-5", () -> assertThat(response.text()).contains("\"errors\":false"));
         }
     }
 

@@ -60,6 +60,38 @@ class RepositoryLockIT {
 
     /** The restore waits for its shard, because the only node of its cluster is drained. */
     @Test
+    void restoreThatCompletesFromACopyDeletesItsPinInTheOriginal() throws Exception {
+        try (TestCluster cluster = startCluster(1)) {
+            JsonClient client = cluster.getClient();
+            client.put("/logs/_doc/1", "{}").requireSuccess();
+            client.put(REPOSITORY + "/first" + WAIT, null).requireSuccess();
+            client.delete("/logs").requireSuccess();
+            Path original = sharedDirectory.resolve("cluster");
+            try (Stream<Path> paths = Files.walk(original)) {
+                for (Path path : paths.toList()) {
+                    Files.copy(path, sharedDirectory.resolve("copy").resolve(original.relativize(path)));
+                }
+            }
+            client.put("/_cluster/drain/node-1", null).requireSuccess();
+            client.post(REPOSITORY + "/first/_restore").requireSuccess();
+            client.put(REPOSITORY, "{\"type\":\"fs\",\"settings\":{\"location\":\"copy\"}}")
+                    .requireSuccess();
+            cluster.killNodes("node-1");
+            assertThat(listFiles("restores", "")).hasSize(1);
+            cluster.startNodes("node-1");
+
+            waitUntil(
+                    "the node takes copies",
+                    () -> cluster.getClient().delete("/_cluster/drain/node-1").isSuccessful());
+
+            waitUntil(
+                    "the index is restored",
+                    () -> cluster.getClient().get("/logs/_doc/1").isSuccessful());
+            waitUntil("the pin is deleted", () -> listFiles("restores", "").isEmpty());
+        }
+    }
+
+    @Test
     void abandonedRestoreDeletesItsPinAfterARestart() throws Exception {
         try (TestCluster cluster = startCluster(1)) {
             cluster.getClient().put("/logs/_doc/1", "{}").requireSuccess();

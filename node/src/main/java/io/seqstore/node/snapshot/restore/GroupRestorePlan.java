@@ -30,14 +30,22 @@ record GroupRestorePlan(RestorePlan plan) {
                 .toList();
     }
 
-    static boolean precedesWriteIndex(ClusterMetadata metadata, String indexName) {
+    boolean precedesWriteIndex(ClusterMetadata metadata, String indexName) {
         IndexGroup stream = IndexGroup.ENTRIES.findValue(metadata, IndexNames.getResourceName(indexName));
         if (stream == null || !stream.isDataStream()) {
             return false;
         }
         IndexGroup.Member writeMember = stream.members().getLast();
-        return !isRestoredWriteIndex(metadata, writeMember)
-                || IndexNames.GENERATION_ORDER.compare(indexName, writeMember.indexName()) < 0;
+        return !isRestoredWriteIndex(metadata, writeMember) || precedesIndex(indexName, writeMember.indexName());
+    }
+
+    /** The generations start again when a stream is recreated, so the snapshot's order decides if it has both indices. */
+    private boolean precedesIndex(String indexName, String otherName) {
+        IndexGroup stream = plan.snapshot().groups().get(IndexNames.getResourceName(indexName));
+        List<String> names = stream == null ? List.of() : stream.listIndexNames();
+        return names.contains(indexName) && names.contains(otherName)
+                ? names.indexOf(indexName) < names.indexOf(otherName)
+                : IndexNames.GENERATION_ORDER.compare(indexName, otherName) < 0;
     }
 
     /** Such a write index of a stream yields to a later generation. One that release 0.3.0 restored has no origin. */
@@ -138,13 +146,13 @@ record GroupRestorePlan(RestorePlan plan) {
                     throw RestorePlan.createError("an alias has the name of data stream [" + name + "]");
                 }
                 members.removeIf(member -> existing.findMember(member.indexName()) != null);
-                members.addAll(existing.members());
-                String writeIndexName = members.getLast().indexName();
-                members.subList(
-                                0,
-                                members.size()
-                                        - (isRestoredWriteIndex(planner.getMetadata(), members.getLast()) ? 0 : 1))
-                        .sort(DataStreamMembers.ORDER);
+                String writeIndexName = existing.members().getLast().indexName();
+                boolean takesWriteRole = !members.isEmpty()
+                        && RestorePlan.isBackingIndex(members.getLast().indexName())
+                        && !precedesWriteIndex(
+                                planner.getMetadata(), members.getLast().indexName());
+                members.addAll(takesWriteRole ? 0 : members.size(), existing.members());
+                members.subList(0, members.size() - 1).sort(DataStreamMembers.ORDER);
                 if (!members.getLast().indexName().equals(writeIndexName)) {
                     restartAge(planner, writeIndexName);
                     IndexMetadata previous = planner.getMetadata().getIndex(writeIndexName);

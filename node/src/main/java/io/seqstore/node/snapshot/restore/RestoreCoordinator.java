@@ -203,6 +203,7 @@ public final class RestoreCoordinator implements AutoCloseable {
                         results, result -> result.handle((_, failure) -> failure != null && isTransient(failure)))
                 .join();
         if (!needsRetry.contains(true)) {
+            deleteUnregisteredPin(id, RestoreEntry.ENTRIES.findValue(metadata, id), pins.repository());
             endRestore(id, pins);
         }
         return Futures.collectResults(results, Function.identity()).join();
@@ -250,10 +251,7 @@ public final class RestoreCoordinator implements AutoCloseable {
             boolean mayHavePin = usesPins(metadata)
                     && RepositoryLocations.ENTRIES.findValue(metadata, request.repositoryName()) != null;
             Repository registered = mayHavePin ? repositoryOpener.apply(request.repositoryName()) : null;
-            String pinLocation = entry.pinLocation();
-            if (pinLocation != null && (registered == null || !pinLocation.equals(registered.getLocation()))) {
-                deleteUnregisteredPin(id, pinLocation, request.snapshotName());
-            }
+            deleteUnregisteredPin(id, entry, registered);
             endRestore(id, registered == null ? null : new RestorePins(registered, request.snapshotName()));
             return CompletableFuture.completedFuture(null);
         }
@@ -264,7 +262,12 @@ public final class RestoreCoordinator implements AutoCloseable {
     }
 
     /** Tries once, because the store may be gone for good. */
-    private void deleteUnregisteredPin(String id, String location, String snapshotName) {
+    private void deleteUnregisteredPin(String id, @Nullable RestoreEntry entry, @Nullable Repository registered) {
+        String location = entry == null ? null : entry.pinLocation();
+        if (entry == null || location == null || (registered != null && location.equals(registered.getLocation()))) {
+            return;
+        }
+        String snapshotName = entry.request().snapshotName();
         try {
             new RestorePins(locationOpener.apply(location), snapshotName).deletePin(id);
         } catch (IOException | StoreException failure) {

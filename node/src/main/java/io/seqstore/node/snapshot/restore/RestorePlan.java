@@ -352,7 +352,7 @@ public record RestorePlan(
         DataStreamLifecycle.SETTING_KEYS.forEach(settings::remove);
         // The policy would otherwise delete the restored index at once.
         OriginationDate.SETTING_KEYS.forEach(settings::remove);
-        if (GroupRestorePlan.precedesWriteIndex(planner.getMetadata(), targetName)) {
+        if (new GroupRestorePlan(this).precedesWriteIndex(planner.getMetadata(), targetName)) {
             // The stream has another write index, and a policy deletes only an index that has rolled over.
             planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE).forEach(settings::putIfAbsent);
         } else if (isBackingIndex(targetName)) {
@@ -390,10 +390,11 @@ public record RestorePlan(
         planner.addChange(new MetadataChange.CreateIndex(targetName, settings, getInitialMapping(index)));
     }
 
-    private static void prepareMount(IndexPlanner planner, MountOptions mount, String targetName) {
+    private void prepareMount(IndexPlanner planner, MountOptions mount, String targetName) {
         FeatureLevels.requireLevel(planner.getMetadata(), Release.FEATURE_LEVEL_0_4_0, "a mount");
         var _ = RepositoryLocations.getLocation(planner.getMetadata(), mount.repositoryName());
-        if (isBackingIndex(targetName) && !GroupRestorePlan.precedesWriteIndex(planner.getMetadata(), targetName)) {
+        if (isBackingIndex(targetName)
+                && !new GroupRestorePlan(this).precedesWriteIndex(planner.getMetadata(), targetName)) {
             throw createError(
                     "[" + targetName
                             + "] would be the write index of its data stream, and refuse all writes; create or roll over the data stream first, or set [renamed_index]");

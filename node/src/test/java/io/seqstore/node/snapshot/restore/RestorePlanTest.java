@@ -92,11 +92,13 @@ class RestorePlanTest {
                 .isPositive();
     }
 
-    /** A wrong clock reverses the dates, and a seventh digit the order of the strings. */
+    /** A wrong clock reverses the dates, a seventh digit the order of the strings, and a recreation of the stream the generations. */
     @ParameterizedTest
     @CsvSource({
         "2027.01.10-000001, 2027.01.09-000002, false",
         "2027.01.10-000001, 2027.01.09-000002, true",
+        "2027.01.07-000003, 2027.01.10-000001, false",
+        "2027.01.07-000003, 2027.01.10-000001, true",
         "2027.01.10-999999, 2027.01.10-1000000, false",
         "2027.01.10-999999, 2027.01.10-1000000, true"
     })
@@ -118,7 +120,9 @@ class RestorePlanTest {
         }
 
         assertThat(listMembers(STREAM)).isEqualTo(names);
-        assertThat(GroupRestorePlan.precedesWriteIndex(target.getMetadata(), names.getFirst()))
+        assertThat(new GroupRestorePlan(
+                                createPlan(createSnapshot(List.of(), Map.of(STREAM, stream)), IndexRenaming.NONE))
+                        .precedesWriteIndex(target.getMetadata(), names.getFirst()))
                 .isTrue();
     }
 

@@ -39,7 +39,7 @@ final class WaitingShare {
     /** The last request of each tenant that got the turn, until it stops. No other one takes that tenant beyond its half. */
     private final Map<String, Claim> turnTakersByTenant = new HashMap<>();
 
-    /** The metadata only suggests that a request will wait. While none does, this one proceeds, so that they do not wait for each other. */
+    /** The metadata only suggests that a request will wait. While none does, this one grows up to the limit, so that they do not wait for each other. */
     private @Nullable Claim probe;
 
     enum Grant {
@@ -140,7 +140,7 @@ final class WaitingShare {
             }
             if (totals.heldBytes + addedBytes > halfBytes
                     && ((!isParsed && tenantTotals.getBytes(State.STALLED) > 0) || !isWritable.getAsBoolean())
-                    && !tryBecomeProbe()
+                    && !(tryBecomeProbe() && totals.heldBytes + addedBytes <= 2 * halfBytes)
                     && totals.heldBytes > heldBytes) {
                 setState(State.BLOCKED);
                 return Grant.REFUSED;

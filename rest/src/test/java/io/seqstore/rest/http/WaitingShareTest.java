@@ -349,7 +349,7 @@ class WaitingShareTest {
             if (isForeseen) {
                 assertThat(budget.getReservedBytes())
                         .as("memory of unwritable tenants, seed=%d", seed)
-                        .isLessThanOrEqualTo(LIMIT_BYTES / 2 + maxRequiredBytes);
+                        .isLessThanOrEqualTo(Math.min(LIMIT_BYTES / 2 + maxRequiredBytes, LIMIT_BYTES));
             }
             // Outages that interrupt uploads or do not show in the metadata can reach the known bug fifth-2.
             if (isForeseen || budget.getReservedBytes() <= 3L * LIMIT_BYTES / 2) {

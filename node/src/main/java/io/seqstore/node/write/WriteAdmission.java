@@ -150,6 +150,8 @@ final class WriteAdmission {
         /** In bytes per second, or 0 without a limit. */
         private double shardRateLimit;
 
+        private long chargedBytes;
+
         PendingAttempt(
                 ShardId shardId,
                 WriteRequest request,
@@ -205,6 +207,14 @@ final class WriteAdmission {
 
         private void chargeRateLimit(long byteCount) {
             getRateLimiter().recordBytes(shardId, byteCount, shardRateLimit, ShardLoop.getMonotonicMillis());
+            chargedBytes += byteCount;
+        }
+
+        /** The retry of an attempt that had no effect must not wait for its debt. */
+        private void refundRateLimit() {
+            if (chargedBytes > 0) {
+                chargeRateLimit(-chargedBytes);
+            }
         }
 
         private void checkPressure() {
@@ -309,6 +319,8 @@ final class WriteAdmission {
                 limiter.releaseBytes(shardId, inFlightBytes);
                 if (shardRateLimit > 0 && result instanceof AttemptResult.Completed(WriteResults results)) {
                     chargeRateLimit(results.getMergedBytes());
+                } else if (result instanceof AttemptResult.Rejected) {
+                    refundRateLimit();
                 }
             });
             sendResult(result);
@@ -316,6 +328,7 @@ final class WriteAdmission {
 
         private void rejectAttempt(WriteMetrics.Rejection rejection, StoreException cause) {
             metrics.recordRejection(rejection);
+            refundRateLimit();
             sendResult(new AttemptResult.Rejected(cause));
         }
 

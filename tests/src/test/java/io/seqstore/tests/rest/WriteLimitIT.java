@@ -255,6 +255,18 @@ class WriteLimitIT {
         first.checkError("POST /updated/_update/1 {'doc':{'counter':2}}", 429, "index.write.rate_limit");
     }
 
+    @Test
+    void rateLimitDoesNotChargeAnAttemptThatThePrimaryRefuses() {
+        first.sendRequest("PUT /refusing {'settings':{'number_of_shards':1,'write.rate_limit':'1kb'}}");
+        first.sendRequest("PUT /refusing/_settings {'number_of_replicas':3,'min_in_sync_copies':4}");
+        String document = " {'payload':'" + "x".repeat(500_000) + "'}";
+        first.checkStatus("POST /refusing/_doc?timeout=1s" + document, 503);
+
+        first.sendRequest("PUT /refusing/_settings {'number_of_replicas':2,'min_in_sync_copies':2}");
+
+        first.checkStatus("POST /refusing/_doc" + document, 201);
+    }
+
     /** Each source takes one shard 1,000 s ahead of its rate, and a turn has 128 documents. */
     @Test
     void generatedIdsUseThePartOfEveryShard() {

@@ -104,6 +104,44 @@ class MetadataLossIT {
         }
     }
 
+    /** Only the erased controllers have the longer {@code min_age}, so the recovery needs no operator. */
+    @Test
+    void automaticRecoverySuspendsDeletionsByAge() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withDedicatedControllers()
+                .withSetting("indices.lifecycle.poll_interval", "200ms")
+                .start()) {
+            cluster.getClient()
+                    .put("/logs", Map.of("settings", Map.of("number_of_replicas", 0)))
+                    .requireSuccess();
+            putDocument(cluster, "old");
+            // The quorum now needs controller-3, so its log has every change that it or node-1 has seen.
+            cluster.killNodes("node-1", "controller-2");
+            putDeletionPolicy(cluster, "0ms");
+            cluster.killNodes("controller-3");
+            cluster.startNodes("controller-2");
+            putDeletionPolicy(cluster, "365d");
+            cluster.killNodes("controller-1", "controller-2");
+            replaceMachines(cluster, "controller-1", "controller-2");
+            cluster.startNodes("controller-1", "controller-2", "controller-3", "node-1");
+            assertAllCopiesHold(cluster, "old");
+            JsonClient client = cluster.getClient("node-1");
+            assertThat(client.get("/_ilm/policy/audit").requireSuccess().findValuesAsText("min_age"))
+                    .containsExactly("0ms");
+
+            // Assigning the policy last makes the index expire after the recovery, whatever its duration.
+            client.put("/logs/_settings", Map.of("index.lifecycle.name", "audit"))
+                    .requireSuccess();
+            waitUntil("the index is deleted, or a hold applies", () -> {
+                JsonResponse explanation = client.get("/logs/_ilm/explain");
+                return explanation.status() == 404 || explanation.text().contains("suspended");
+            });
+
+            int status = client.get("/logs/_doc/1").status();
+            expectFailure("thirteenth-2", () -> assertThat(status).isEqualTo(200));
+        }
+    }
+
     /** The surviving metadata names a primary that has missed a promotion and a write. */
     @Test
     void acceptedLossKeepsTheWritesOfTheMostAdvancedCopy() throws Exception {
@@ -397,6 +435,16 @@ class MetadataLossIT {
                 .put("/logs", Map.of("settings", Map.of("number_of_shards", 1, "number_of_replicas", 2)))
                 .requireSuccess();
         cluster.waitForGreen();
+    }
+
+    private static void putDeletionPolicy(TestCluster cluster, String minAge) {
+        String policy = """
+                {"policy":{"phases":{"delete":{"min_age":"%s","actions":{"delete":{}}}}}}""".formatted(minAge);
+        retryUntilSuccess(
+                "the policy has min_age=" + minAge,
+                () -> cluster.getClient("controller-1")
+                        .put("/_ilm/policy/audit", policy)
+                        .requireSuccess());
     }
 
     private static void putDocument(TestCluster cluster, String value) {

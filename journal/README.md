@@ -5,21 +5,21 @@ test or review that found it. Entries describe the code of their time, and curre
 
 | Component | Design decisions | Bugs |
 |---|---|---|
-| Replication and recovery | [18](#replication-and-recovery) | [63](#bugs-replication-and-recovery) |
-| Failure detection and overload | [18](#failure-detection-and-overload) | [26](#bugs-failure-detection-and-overload) |
-| Storage and the column format | [25](#storage-and-the-column-format) | [51](#bugs-storage-and-the-column-format) |
-| HTTP, transport and the write path | [24](#http-transport-and-the-write-path) | [116](#bugs-http-transport-and-the-write-path) |
-| Search index and mappings | [36](#search-index-and-mappings) | [83](#bugs-search-index-and-mappings) |
-| Queries and aggregations | [31](#queries-and-aggregations) | [70](#bugs-queries-and-aggregations) |
+| Replication and recovery | [18](#replication-and-recovery) | [64](#bugs-replication-and-recovery) |
+| Failure detection and overload | [18](#failure-detection-and-overload) | [28](#bugs-failure-detection-and-overload) |
+| Storage and the column format | [25](#storage-and-the-column-format) | [57](#bugs-storage-and-the-column-format) |
+| HTTP, transport and the write path | [24](#http-transport-and-the-write-path) | [135](#bugs-http-transport-and-the-write-path) |
+| Search index and mappings | [36](#search-index-and-mappings) | [88](#bugs-search-index-and-mappings) |
+| Queries and aggregations | [31](#queries-and-aggregations) | [78](#bugs-queries-and-aggregations) |
 | Controllers | [14](#controllers) | [30](#bugs-controllers) |
-| Allocation and restarts | [12](#allocation-and-restarts) | [24](#bugs-allocation-and-restarts) |
-| Catalog, lifecycle and tenants | [13](#catalog-lifecycle-and-tenants) | [45](#bugs-catalog-lifecycle-and-tenants) |
-| Snapshots and archives | [4](#snapshots-and-archives) | [74](#bugs-snapshots-and-archives) |
-| Upgrades | [5](#upgrades) | [30](#bugs-upgrades) |
+| Allocation and restarts | [12](#allocation-and-restarts) | [27](#bugs-allocation-and-restarts) |
+| Catalog, lifecycle and tenants | [13](#catalog-lifecycle-and-tenants) | [48](#bugs-catalog-lifecycle-and-tenants) |
+| Snapshots and archives | [4](#snapshots-and-archives) | [82](#bugs-snapshots-and-archives) |
+| Upgrades | [5](#upgrades) | [31](#bugs-upgrades) |
 | Security | [2](#security) | [35](#bugs-security) |
-| Commands, clients and monitoring | [3](#commands-clients-and-monitoring) | [63](#bugs-commands-clients-and-monitoring) |
+| Commands, clients and monitoring | [3](#commands-clients-and-monitoring) | [66](#bugs-commands-clients-and-monitoring) |
 | Benchmarks and scale runs | [16](#benchmarks-and-scale-runs) |  |
-| Tests, reviews and code structure | [35](#tests-reviews-and-code-structure) | [5](#bugs-tests-reviews-and-code-structure) |
+| Tests, reviews and code structure | [37](#tests-reviews-and-code-structure) | [7](#bugs-tests-reviews-and-code-structure) |
 
 ## Design decisions
 
@@ -353,6 +353,8 @@ test or review that found it. Entries describe the code of their time, and curre
 | [950 Two general tests, and the tests that had become weaker](950-general-and-restored-tests.md) | A leak check at the close of each test cluster, a sweep of the limits, and the tests that were made strict again. |
 | [951 A differential test of physical states](951-differential-test-of-states.md) | One seeded corpus gives the same answers in seven states, with and without shortcuts. |
 | [952 Checks of the speed work, and of the remaining fixes of 0.5.0](952-checks-of-the-remaining-fixes.md) | What the independent tests found, the costs, and what is unverified. |
+| [953 Tests without deadlines, and the last expected failures](953-tests-without-deadlines.md) | Tests that no longer depend on deadlines, and the last expected failures. |
+| [954 The state of every bug at release 0.5.0](954-state-of-every-bug.md) | Each id as fixed, open or refuted, the costs against 0.4.0, and the last checks. |
 
 ## Bugs
 
@@ -421,6 +423,7 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A forced promotion opened its shard empty](upgrade-8-forced-promotion-opens-empty-shard.md)
 - [Nothing bounded what a node held above gaps](open-26-batches-above-a-gap.md)
 - [A shard stayed red after an orderly shutdown](upgrade-9-orderly-stop-and-new-address.md)
+- [A readable copy could not be forced](seeds-1-readable-copy-cannot-be-forced.md)
 
 ### Bugs: failure detection and overload
 
@@ -450,6 +453,8 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A node that answered no HTTP request stayed live and ready](open-24-stalled-http-thread.md)
 - [A full relay dropped the frames that its pending writes waited for](relays-1-full-relay-drops-replication.md)
 - [With two data nodes, a fault of one made the other unready](relays-2-healthy-node-unready.md)
+- [Eleventh-2, eleventh-3: nodes were marked absent for a delay of the controller](eleventh-2-absence-after-a-common-delay.md)
+- [A node that received no metadata kept its primaries](history-3-node-without-metadata.md)
 
 ### Bugs: storage and the column format
 
@@ -504,6 +509,12 @@ test or review that found it. Entries describe the code of their time, and curre
 - [An estimate still changes if the mapping reads a time out of range](sixth-2-time-out-of-range.md)
 - [An upgraded node wrote a batch format of level 4 before the finalization](sixth-3-later-format-before-the-finalization.md)
 - [A salvage lost a batch with parity to one damaged sector](tools-1-parity-after-a-small-batch.md)
+- [Full-log: Deleting an index frees no space on a completely full disk](full-log-deletion-frees-no-space.md)
+- [One get kept the history of a deleted index in the heap](history-4-cache-retains-deleted-history.md)
+- [A detach that kept failing made a new directory every second](leads-25-repeated-detach.md)
+- [The salvage procedure ran the pipelines again](operator-14-salvage-runs-pipelines.md)
+- [A misdirected sector made a salvage skip intact batches](operator-15-salvage-trusts-a-misdirected-sector.md)
+- [A salvage ran out of the heap that runs the node](operator-16-salvage-exceeds-the-heap.md)
 
 ### Bugs: HTTP, transport and the write path
 
@@ -623,6 +634,25 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A recovered index waits for the outage of another](eighth-2-recovered-index-waits.md)
 - [Uploads that an outage interrupts keep the whole budget](eighth-3-interrupted-uploads-keep-the-budget.md)
 - [Winston duplicates and loses lines of a bulk that never fits](eighth-4-oversized-winston-bulk.md)
+- [A script that set a version had no effect](connectors-1-script-sets-a-version.md)
+- [`user_agent` dropped the fourth component of a version](connectors-15-fourth-component-of-an-agent-version.md)
+- [`instanceof Long` was false after a conversion to `long`](connectors-2-instanceof-long.md)
+- [Documents of tiny nested objects ended a node in a pipeline](connectors-8-trees-of-nested-objects.md)
+- [A `filter_path` of 2,000 patterns could take a minute](filter-1-many-patterns.md)
+- [A write that followed a rollover got its timeout again](history-2-timeout-after-a-redirect.md)
+- [A held bulk with a redirecting pipeline stopped at its conflicts](ninth-1-held-bulk-stops-at-its-conflicts.md)
+- [The pipelines of a red index stopped the held bulks of healthy ones](ninth-2-pipelines-of-a-red-index.md)
+- [One slow upload stopped all large held bulks](ninth-3-slow-upload-keeps-the-turn.md)
+- [A final pipeline that removed fields kept their memory](ninth-4-shrinking-final-pipeline.md)
+- [A compressed bulk got 413 at a size that was accepted uncompressed](ninth-5-compressed-bulk-gets-413.md)
+- [A node's own pause counted against clients that read a large response](pause-1-unread-responses.md)
+- [A refused attempt used up the rate limit](rate-1-refused-attempt-is-charged.md)
+- [A document that never fitted its pipeline got 429 for ever](tenth-1-document-that-never-fits.md)
+- [Twelfth-1, twelfth-4: slow uploads to one index took all memory of held bulks](twelfth-1-slow-uploads-of-one-index.md)
+- [Bulks that started with a line for a read-only index deadlocked](twelfth-2-blocked-bulks-wait-for-each-other.md)
+- [Lines that a write block refused ended the rest of their bulk](twelfth-3-outputs-of-blocked-lines.md)
+- [Twelfth-5, thirteenth-3: a line that fits its pipeline only without its bulk is refused](twelfth-5-line-that-fits-only-alone.md)
+- [A long line got 400 because of the lines before it](twelfth-6-long-line-after-outputs.md)
 
 ### Bugs: search index and mappings
 
@@ -709,6 +739,11 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A search returned a wrong sum while a page of its index was overwritten](suspects-13-damage-during-a-search.md)
 - [A long `char_group` made its index unsearchable](suspects-25-long-char-group.md)
 - [A shard with a slow pattern was never indexed beside other ingest](third-4-slow-shard-never-indexed.md)
+- [A document with only `@timestamp.x` has no time (no bug)](connectors-13-dotted-key-is-no-timestamp.md)
+- [With client ids of 23 characters, some estimated timestamps were centuries off](connectors-3-time-of-an-id-that-looks-generated.md)
+- [ES|QL missed a long message after 1,000 ignored values](connectors-5-limit-of-ignored-values.md)
+- [An OTLP attribute whose first double was NaN became a keyword](connectors-6-otlp-nan-decides-the-type.md)
+- [An object as `@timestamp` was unmarked after 1,000 ignored values](tenth-2-unmarked-timestamp-object.md)
 
 ### Bugs: queries and aggregations
 
@@ -782,6 +817,14 @@ test or review that found it. Entries describe the code of their time, and curre
 - [Short queries ignored the time limit](piped-2-short-queries-ignore-time-limit.md)
 - [`auto_date_histogram` was refused on several segments](queries-4-auto-date-histogram-on-several-segments.md)
 - [ES|QL returned other first rows for a sort by a double with -0.0](states-1-negative-zero-in-esql-sorts.md)
+- [`IN (?list)` matches nothing for an array (no bug)](connectors-10-array-parameter-in-a-list.md)
+- [`STATS f(?) BY f(?)` used the key's parameter twice](connectors-11-call-matched-a-key-by-its-text.md)
+- [TSV does not escape a backslash (no bug)](connectors-12-backslash-in-tsv.md)
+- [The Java client could not parse a `random_sampler`](connectors-14-typed-key-of-random-sampler.md)
+- [The Java client truncated the keys of `rare_terms`](connectors-7-rare-decimals.md)
+- [The key `message.keyword` broke ES|QL conditions on `message` (partly fixed)](connectors-9-key-with-the-name-of-a-multi-field.md)
+- [Hidden-key: a map's key was null in ES|QL if a number had its name (partly fixed)](hidden-key-map-key-is-null-in-esql.md)
+- [Rounded-ids: ES|QL rounds 64-bit ids beside decimals (open)](rounded-ids-no-type-holds-both.md)
 
 ### Bugs: controllers
 
@@ -842,6 +885,9 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A drain during a restart dropped healthy copies of other nodes](scale-2-drain-during-restart.md)
 - [An index that was created through a joined node during a restart was red](selection-4-replicas-after-a-restart.md)
 - [Indices got no replicas after nodes had joined a single node](tools-2-grown-cluster-without-replicas.md)
+- [`safe_to_stop` missed a link that connects in one direction](eleventh-1-one-way-link-in-safe-to-stop.md)
+- [`safe_to_stop` approved a primary whose two replicas could not reach each other](history-1-safe-to-stop-ignores-the-link-of-replicas.md)
+- [`safe_to_stop` counted a node without a route as ready](leads-24-safe-to-stop-counts-a-cut-off-node.md)
 
 ### Bugs: catalog, lifecycle and tenants
 
@@ -890,6 +936,9 @@ test or review that found it. Entries describe the code of their time, and curre
 - [Updates stored hundreds of times the rate limit](access-10-updates-bypass-rate-limit.md)
 - [Generated ids got 429 below the rate limit](failover-5-generated-ids-refused-below-rate-limit.md)
 - [Late lines expired early if the node of a rollover stopped](rollover-node-stops-before-its-confirmation.md)
+- [A missing snapshot policy leaves no write block](leads-21-fence-without-a-snapshot-policy.md)
+- [The rollover of an index without a policy stayed unconfirmed](leads-23-unconfirmed-rollover-without-a-policy.md)
+- [A policy deleted an index by a retention that a lost change had extended](operator-3-deletion-after-metadata-loss.md)
 
 ### Bugs: snapshots and archives
 
@@ -967,6 +1016,14 @@ test or review that found it. Entries describe the code of their time, and curre
 - [`wait_for_snapshot` stalled if a dedicated controller lacked the mount](suspects-21-controller-lacks-the-mount.md)
 - [Searches of recent time got 503 while the store of an old archive failed](suspects-22-recent-search-reads-an-archive.md)
 - [One stalled S3 request failed a running snapshot](suspects-24-stalled-s3-request.md)
+- [A restore that completed from a copy left its pin in the original](eleventh-4-pin-in-the-original-repository.md)
+- [A restored template with `aliases` blocked its data streams](leads-20-restored-template-with-aliases.md)
+- [An abandoned restore kept its pin in an unregistered repository](leads-22-pin-in-an-unregistered-repository.md)
+- [Omitted-snapshot: A snapshot that listings omitted lost its files](omitted-snapshot.md)
+- [A restore made generation 1 the write index](operator-5-restore-order-by-name.md)
+- [A cluster cloned from disk images deletes an archive of the original (open)](operator-6-cloned-cluster-deletes-archive.md)
+- [A sort on a flattened key of a skipped archive got 400](tenth-3-sorts-on-a-skipped-archive.md)
+- [Restores gave the writes of a recreated stream to an old index](thirteenth-1-write-index-of-a-recreated-stream.md)
 
 ### Bugs: upgrades
 
@@ -1000,6 +1057,7 @@ test or review that found it. Entries describe the code of their time, and curre
 - [Restarting two nodes of a running 0.2.0 cluster could not be undone](suspects-23-upgraded-majority-ends-rollback.md)
 - [A restore in a mixed cluster took an intact snapshot for corrupt](upgrade-5-restore-of-a-later-format.md)
 - [An alias filter was unreadable after a rollback](upgrade-7-alias-filter-after-rollback.md)
+- [Beside 0.4.0, an ES|QL sort by a double and another key got 500](mixed-1-releases-plan-a-sort-differently.md)
 
 ### Bugs: security
 
@@ -1104,6 +1162,9 @@ test or review that found it. Entries describe the code of their time, and curre
 - [Follow never started after a failed first request](logview-6-follow-after-failed-first-request.md)
 - [A scrape during a failover missed a shard or counted it twice](open-22-scrape-during-a-failover.md)
 - [`search --follow` stopped at long lines](shippers-5-follow-stops-at-long-lines.md)
+- [The benchmark reported wrong sums for `--shape=mixed`](bench-1-buckets-of-documents-without-the-field.md)
+- [`search` misordered a line at the end of its millisecond](connectors-4-order-of-nanosecond-lines.md)
+- [The usage metrics counted a removed backing index, and omitted an added one](usage-1-metrics-ignore-added-and-removed-indices.md)
 
 ### Bugs: tests, reviews and code structure
 
@@ -1112,3 +1173,5 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A simulated alias move lowered the alias epoch](replica-4-simulated-move-lowers-epoch.md)
 - [A check refused an operator's removal of a former primary](simulator-4-removal-in-one-entry.md)
 - [A test of frozen tails counted on a race](open-56-frozen-tail-test.md)
+- [Two checks of the simulator rejected correct runs](seeds-checks-of-two-failing-seeds.md)
+- [Simulator runs before the final code of 0.5.0](seeds-runs-before-0-5-0.md)

@@ -260,7 +260,7 @@ final class PipelineRunner {
         } catch (StoreException failure) {
             // The body and a slice take at most three quarters of the limit.
             long quarterBytes = body.getMemoryLimitBytes() / 4;
-            throw (byteCount > quarterBytes && !followsOutputs) || documentBytes + byteCount > 3 * quarterBytes
+            throw (!followsOutputs && (byteCount > quarterBytes || documentBytes + byteCount > 3 * quarterBytes))
                     ? failure
                     : new StoreException(429, failure.getType(), failure.getReason());
         }

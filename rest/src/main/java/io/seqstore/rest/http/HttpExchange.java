@@ -137,6 +137,7 @@ final class HttpExchange {
     /** Runs the handler on the complete request. The result never fails: an error becomes an error response. */
     CompletableFuture<RestResponse> executeRequest() {
         request.getTrace().recordSpan("receive", request.getTrace().getElapsedNanos());
+        request.getBody().markAsReceived();
         // The liveness probe never waits, and is answered under any load.
         int kibibytes = request.getPath().equals("/_health/live") ? 0 : estimateHandlerKibibytes();
         if (!resources.handlerKibibytes().tryAcquire(kibibytes)) {

@@ -249,6 +249,7 @@ public final class MemoryBudget {
                 }
                 if (claim == null && waitingShare.canHoldUnclaimedBytes(heldBytes)) {
                     markAsAbleToWait(() -> true);
+                    markAsReceived();
                 }
                 if (claim == null) {
                     return false;
@@ -265,6 +266,14 @@ public final class MemoryBudget {
                 if (claim == null) {
                     claim = waitingShare.createClaim(requireNonNullElse(tenant, ""), isWritable);
                     claim.setHeldBytes(heldBytes, reserveShareBytes);
+                }
+            }
+        }
+
+        void markAsReceived() {
+            if (claim != null) {
+                synchronized (MemoryBudget.this) {
+                    claim.markAsReceived();
                 }
             }
         }

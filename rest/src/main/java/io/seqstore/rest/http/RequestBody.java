@@ -180,6 +180,10 @@ public final class RequestBody {
         }
     }
 
+    synchronized void markAsReceived() {
+        reservation.markAsReceived();
+    }
+
     /** Runs {@code step}, and releases what it has reserved if it throws a {@link MemoryBudget.ShortageException}. */
     <T> T callAtomically(Supplier<T> step) {
         Runnable rollback;

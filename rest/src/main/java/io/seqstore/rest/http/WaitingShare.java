@@ -36,7 +36,7 @@ final class WaitingShare {
     private @Nullable Claim turnHolder;
     private long turnStartNanos;
 
-    /** The last request of each tenant that got the turn, until it stops. No other one takes that tenant beyond its half. */
+    /** The last request of each tenant that got the turn, until it stops. No other upload takes that tenant beyond its half. */
     private final Map<String, Claim> turnTakersByTenant = new HashMap<>();
 
     /** The metadata only suggests that a request will wait. While none does, this one grows up to the limit, so that they do not wait for each other. */
@@ -117,6 +117,7 @@ final class WaitingShare {
         private long heldBytes;
         private long regularBytes;
         private State state = State.ACTIVE;
+        private boolean isReceived;
 
         private Claim(String tenant, BooleanSupplier isWritable) {
             this.tenant = tenant;
@@ -182,7 +183,8 @@ final class WaitingShare {
         private boolean isEligibleForTurn() {
             Totals tenantTotals = totalsByTenant.get(tenant);
             return totals.regularBytes - regularBytes <= maxOtherBytes
-                    && (tenantTotals == null
+                    && (isReceived
+                            || tenantTotals == null
                             || tenantTotals.heldBytes < halfBytes
                             || equals(turnTakersByTenant.getOrDefault(tenant, this)));
         }
@@ -205,6 +207,11 @@ final class WaitingShare {
             markAsStalled();
             setHeldBytes(0, 0);
             probe = equals(probe) ? null : probe;
+        }
+
+        /** From now on, its client cannot delay the request. */
+        void markAsReceived() {
+            isReceived = true;
         }
 
         void markAsStalled() {

@@ -186,6 +186,17 @@ class WaitingShareTest {
     }
 
     @Test
+    void aPausedUploadDoesNotStopTheReceivedRequestsOfItsTenant() {
+        Request received = startRequest("green", 5000);
+        received.reservation.markAsReceived();
+        startRequest("green", 1000);
+
+        nowNanos += TimeUnit.SECONDS.toNanos(1);
+
+        assertThat(received.tryGrowBy(1000)).isTrue();
+    }
+
+    @Test
     void holdsARequestWithoutAClaimOnlyWithinTheHalf() {
         startRequest("red", 4000).stall();
         Request large = new Request("syslog-1", /* isAbleToWait= */ false);
@@ -327,6 +338,9 @@ class WaitingShareTest {
             boolean isParsed = request.heldBytes >= request.parsedBytes;
             long missingBytes = (isParsed ? request.requiredBytes : request.parsedBytes) - request.heldBytes;
             request.reservation.setInRepeatableStep(!isParsed);
+            if (2 * request.heldBytes >= request.parsedBytes) {
+                request.reservation.markAsReceived();
+            }
             // A frozen clock shows that no request relies on the expiry of a turn.
             nowNanos += seed % 3 == 0 && random.nextInt(100) == 0 ? TimeUnit.SECONDS.toNanos(1) : 0;
             boolean isRefused = isParsed && failedTenants.contains(request.tenant);

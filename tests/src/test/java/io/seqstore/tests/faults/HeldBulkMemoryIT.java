@@ -324,15 +324,16 @@ class HeldBulkMemoryIT {
         }
     }
 
-    /** The tree of the last line takes 4.8 MB, and the outputs before it 5 MB. */
-    @Test
-    void longLineWaitsUntilTheOutputsBeforeItAreStored() throws Exception {
+    /** The tree of the last line takes 4.8 or 6.7 MB, and the outputs before it 5 MB. */
+    @ParameterizedTest
+    @ValueSource(ints = {300_000, 420_000})
+    void longLineWaitsUntilTheOutputsBeforeItAreStored(int lineLength) throws Exception {
         try (TestCluster cluster = startSmallNode()) {
             JsonClient client = cluster.getClient().withHeader("x-elastic-client-meta", JAVA_METADATA);
             Map<String, Object> add = Map.of("set", Map.of("field", "large", "value", "x".repeat(100_000)));
             client.put("/_ingest/pipeline/add", Map.of("processors", List.of(add)))
                     .requireSuccess();
-            String longItem = SMALL_BULK.replace("\"x", "\"" + "x".repeat(300_000));
+            String longItem = SMALL_BULK.replace("\"x", "\"" + "x".repeat(lineLength));
 
             JsonResponse response = client.post("/logs/_bulk?pipeline=add", SMALL_BULK.repeat(50) + longItem);
 

@@ -43,7 +43,7 @@ record GroupRestorePlan(RestorePlan plan) {
     private boolean precedesIndex(String indexName, String otherName) {
         IndexGroup stream = plan.snapshot().groups().get(IndexNames.getResourceName(indexName));
         List<String> names = stream == null ? List.of() : stream.listIndexNames();
-        return names.contains(indexName) && names.contains(otherName)
+        return (names.contains(indexName) && names.contains(otherName))
                 ? names.indexOf(indexName) < names.indexOf(otherName)
                 : IndexNames.GENERATION_ORDER.compare(indexName, otherName) < 0;
     }

@@ -28,7 +28,7 @@ streams-10 is described under [open-7](open-7-statuses-that-shippers-discard.md)
 
 | State | Ids |
 |---|---|
-| Fixed | bench-1; connectors-1, 3 to 5, 7, 8, 11, 14, 15; core-1, 2, 4; deletion-1, 2; disk-1 to 4; eighth-1 to 4; eleventh-1 to 4; estimates-2; fifth-1, 3 to 5; filter-1; fourth-2, 4; history-2 to 4; last-2 to 4; leads-20, 22 to 25; lines-1 to 3; links-1, 4, 5; load-1 to 4; loops-1, 3; mixed-1; ninth-1 to 5; operator-3, 5, 14 to 16; pause-1; rate-1; regex-1; relays-1; resend-1 to 3; salvage-1; second-1, 4; seeds-1; senders-1 to 4; sixth-1, 2; slow-readers-2; states-1; tenth-1 to 3; third-1, 3; thirteenth-1; tooling-2, 5; tools-1; twelfth-1 to 4, 6; usage-1; views-1, 2; wal-1; zones-2; abandoned-upload-of-a-dead-node; deletion-during-start-of-restore; limits-5b; restore-loses-its-lock-at-its-start; rollover-node-stops-before-its-confirmation |
+| Fixed | bench-1; connectors-1, 3 to 5, 7, 8, 11, 14, 15; core-1, 2, 4; deletion-1, 2; disk-1 to 4; eighth-1 to 4; eleventh-1 to 4; estimates-2; fifth-1, 3 to 5; filter-1; fourteenth-1, 2; fourth-2, 4; history-2 to 4; last-2 to 4; leads-20, 22 to 25; lines-1 to 3; links-1, 4, 5; load-1 to 4; loops-1, 3; mixed-1; ninth-1 to 5; operator-3, 5, 14 to 16; pause-1; rate-1; regex-1; relays-1; resend-1 to 3; salvage-1; second-1, 4; seeds-1; senders-1 to 4; sixth-1, 2; slow-readers-2; states-1; tenth-1 to 3; third-1, 3; thirteenth-1; tooling-2, 5; tools-1; twelfth-1 to 4, 6; usage-1; views-1, 2; wal-1; zones-2; abandoned-upload-of-a-dead-node; deletion-during-start-of-restore; limits-5b; restore-loses-its-lock-at-its-start; rollover-node-stops-before-its-confirmation |
 | In part | connectors-2, 6, 9; estimates-1; fifth-2; fourth-1; history-1; last-1; links-2, 3, 6; otlp-1; relays-2; second-2, 3, 5; sixth-3; third-4; omitted-snapshot; hidden-key |
 | Open | core-3; loops-2; operator-6; thirteenth-2, 3; twelfth-5; zones-1; full-log; restored-policy; rounded-ids |
 | Refuted | connectors-10, 12, 13; leads-21 |

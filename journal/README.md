@@ -8,12 +8,12 @@ test or review that found it. Entries describe the code of their time, and curre
 | Replication and recovery | [18](#replication-and-recovery) | [64](#bugs-replication-and-recovery) |
 | Failure detection and overload | [18](#failure-detection-and-overload) | [28](#bugs-failure-detection-and-overload) |
 | Storage and the column format | [25](#storage-and-the-column-format) | [57](#bugs-storage-and-the-column-format) |
-| HTTP, transport and the write path | [24](#http-transport-and-the-write-path) | [135](#bugs-http-transport-and-the-write-path) |
+| HTTP, transport and the write path | [24](#http-transport-and-the-write-path) | [137](#bugs-http-transport-and-the-write-path) |
 | Search index and mappings | [36](#search-index-and-mappings) | [88](#bugs-search-index-and-mappings) |
 | Queries and aggregations | [31](#queries-and-aggregations) | [78](#bugs-queries-and-aggregations) |
 | Controllers | [14](#controllers) | [30](#bugs-controllers) |
 | Allocation and restarts | [12](#allocation-and-restarts) | [27](#bugs-allocation-and-restarts) |
-| Catalog, lifecycle and tenants | [13](#catalog-lifecycle-and-tenants) | [48](#bugs-catalog-lifecycle-and-tenants) |
+| Catalog, lifecycle and tenants | [13](#catalog-lifecycle-and-tenants) | [49](#bugs-catalog-lifecycle-and-tenants) |
 | Snapshots and archives | [4](#snapshots-and-archives) | [82](#bugs-snapshots-and-archives) |
 | Upgrades | [5](#upgrades) | [31](#bugs-upgrades) |
 | Security | [2](#security) | [35](#bugs-security) |
@@ -653,6 +653,8 @@ test or review that found it. Entries describe the code of their time, and curre
 - [Lines that a write block refused ended the rest of their bulk](twelfth-3-outputs-of-blocked-lines.md)
 - [Twelfth-5, thirteenth-3: a line that fits its pipeline only without its bulk is refused](twelfth-5-line-that-fits-only-alone.md)
 - [A long line got 400 because of the lines before it](twelfth-6-long-line-after-outputs.md)
+- [A paused upload stopped the held bulks of its index](fourteenth-1-paused-upload-stops-its-index.md)
+- [The fix of twelfth-6 missed the longest lines](fourteenth-2-longer-line-after-outputs.md)
 
 ### Bugs: search index and mappings
 
@@ -939,6 +941,7 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A missing snapshot policy leaves no write block](leads-21-fence-without-a-snapshot-policy.md)
 - [The rollover of an index without a policy stayed unconfirmed](leads-23-unconfirmed-rollover-without-a-policy.md)
 - [A policy deleted an index by a retention that a lost change had extended](operator-3-deletion-after-metadata-loss.md)
+- [An automatic recovery of metadata loses a longer retention, and the index is deleted (open)](thirteenth-2-deletion-after-automatic-recovery.md)
 
 ### Bugs: snapshots and archives
 

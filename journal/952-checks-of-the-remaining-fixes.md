@@ -1,6 +1,6 @@
 # Checks of the speed work, and of the remaining fixes of 0.5.0
 
-All tests and reviews were made by models. Three independent tests took the core at its limits, the clients and the operator's tools. Each group of fixes then went to a test that had not seen its design.
+[954](954-state-of-every-bug.md) has the later state of these bugs and leads. All tests and reviews were made by models. Three independent tests took the core at its limits, the clients and the operator's tools. Each group of fixes then went to a test that had not seen its design.
 
 ## What held
 

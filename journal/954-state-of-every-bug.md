@@ -55,4 +55,21 @@ Most targets for overload were missed ([940](940-twenty-machines.md#targets)).
 
 ## The last checks
 
-CHECKS
+| Check | Result |
+|---|---|
+| Independent tests | Three took the core, the clients and the operator's tools, and found 19 bugs. Six more took the fixes, and each found a regression or a gap. The fixes of fourteenth-1, fourteenth-2 and rate-1 have had none. |
+| Recorded histories on 076fcc9f | Eight runs with new seeds, in all four profiles and through rolling upgrades from 0.3.0 and 0.4.0, had 3.06M acknowledged writes and 181 faults. Seven passed. The upgrade from 0.3.0 got 12 `WRONG_USAGE` for counts of -1, which the manual documents and the checker does not know. They cover neither security nor S3, and the checker accepts every 503. |
+| Earlier recorded histories, on 9e0b3e49 | 3.9M acknowledged writes through 139 faults, with security on, with delay and jitter, and with partitions during upgrades. None was lost or read stale. |
+| Data of all four releases, on 9e0b3e49 | 138,000 operations of each stayed exact through the upgrade, restores, a merge and an archive. The fixture tests repeat that in every full run. |
+| The first scripts of all bugs, on 74f2b9ad | 308 of 310 pass, 14 of them after a change from feature level 3 to 4. One lacks the parameter `lost_nodes` that a forced promotion now needs. That of queries-7 has a fixed date, and fails once its line is about 13 hours late: the estimate then takes the Pacific meaning of PST, and marks the line. |
+| The README's two commands, on 74f2b9ad | Both pass from a fresh clone on two shared cores, in 1 and 14 minutes. |
+| The simulator | SEEDS |
+
+The last review of the promises found P1 to P9 unchanged. Other pages promise less than in 0.4.0 where they now name a cost above, an open bug, or a 429 that replaces a crash.
+
+**Tests that are weaker than their predecessors.** The simulation in `WaitingShareTest` ([eighth-1](eighth-1-deadlock-after-an-outage.md), [twelfth-2](twelfth-2-blocked-bulks-wait-for-each-other.md)); its last changes had no second reader.
+`LargePageIT` extends the grace period that `HttpConnectionTest` checks instead, and waits up to 120 s for its first page. A case of `BenchIT` would pass if no search ran.
+Five tests still depend on a real deadline ([953](953-tests-without-deadlines.md)), and many new tests on processes ran fewer than 20 times on one busy core.
+
+**Leads.** A paused upload can be the one bulk that proceeds despite a hinted outage. A write to a secured node that was starting twice took 5.6 s with `timeout=20ms`. Power loss has not been combined with relays or security.
+The verdicts on unreachable nodes and on nodes without metadata have not run on many machines. One salvage of two damaged ranges and a damaged index exported fewer complete operations than before operator-15.

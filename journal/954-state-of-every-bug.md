@@ -63,7 +63,7 @@ Most targets for overload were missed ([940](940-twenty-machines.md#targets)).
 | Data of all four releases, on 9e0b3e49 | 138,000 operations of each stayed exact through the upgrade, restores, a merge and an archive. The fixture tests repeat that in every full run. |
 | The first scripts of all bugs, on 74f2b9ad | 308 of 310 pass, 14 of them after a change from feature level 3 to 4. One lacks the parameter `lost_nodes` that a forced promotion now needs. That of queries-7 has a fixed date, and fails once its line is about 13 hours late: the estimate then takes the Pacific meaning of PST, and marks the line. |
 | The README's two commands, on 74f2b9ad | Both pass from a fresh clone on two shared cores, in 1 and 14 minutes. |
-| The simulator | SEEDS |
+| The simulator | All 1,000,000 seeds from 8,300,000,000 passed on 076fcc9f, after which no simulated module changed. An [earlier patched build](seeds-runs-before-0-5-0.md) had used about the first 100,000 of these numbers. Another 500,000 from 8,200,000,000 passed on 143fdbf6. |
 
 The last review of the promises found P1 to P9 unchanged. Other pages promise less than in 0.4.0 where they now name a cost above, an open bug, or a 429 that replaces a crash.
 
